@@ -128,9 +128,10 @@ func TestARushIsRationedAndWhatIsRefusedDoesNotRun(t *testing.T) {
 	plan.Handicap = ""
 	plan.Length = 4 * time.Second
 	plan.Settings.Placement = atlas.Adaptive
-	plan.Effort = time.Millisecond
-	plan.Load = Load{Operations: 50, Keys: 6, Width: 2, Local: 1, Impatient: 0.5, Rush: 3000}
-	if result := Run(plan); result.Err != nil || result.Throttled == 0 {
+	// The rush is well beyond what the holder takes. Close to that, any change of timing can leave no refusal to check.
+	plan.Effort = 2 * time.Millisecond
+	plan.Load = Load{Operations: 50, Keys: 6, Width: 2, Local: 1, Impatient: 0.5, Rush: 5000}
+	if result := Run(plan); result.Err != nil || result.Throttled < 50 {
 		t.Errorf("%d attempts were throttled; error: %v", result.Throttled, result.Err)
 	}
 }

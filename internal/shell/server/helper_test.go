@@ -39,7 +39,11 @@ func TestTheCoreDoesNotWaitForAHelperThatIsStuck(t *testing.T) {
 	if h.Await(1) {
 		t.Error("a step that has not ended was vouched for")
 	}
-	h.Start(func(procedure.Clock) bool { return true })
+	steps := 0
+	h.Start(func(procedure.Clock) bool { // it must end, or the helper works on it through all later tests
+		steps++
+		return steps <= 3
+	})
 	if !h.Await(3) {
 		t.Error("the core did not run the next task itself")
 	}
