@@ -85,7 +85,7 @@ func (c *Client) RecoverSince(ctx context.Context, shelf uint32, assumeStopped b
 	return c.change(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t&since=%d", shelf, assumeStopped, since))
 }
 
-// AtlasVersion is the version of the atlas at a proxy that is not behind.
+// AtlasVersion is the newest version of the atlas, as its leader confirms it.
 func (c *Client) AtlasVersion(ctx context.Context) (uint64, error) {
 	status, err := c.localStatus(ctx, currentProxy)
 	return status.AtlasVersion, err

@@ -183,6 +183,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [229](bug-229-confirmation-for-another-outage.md) | A confirmation of `recover` that was typed late held for another outage | fixed |
 | [230](bug-230-recovery-of-the-atlas-outlasts-a-pause.md) | A `recover-atlas` whose proxy stood still acted on a later outage | fixed |
 | [231](bug-231-removal-denies-what-it-removed.md) | A removal said that there was no such name, and had removed it | fixed |
+| [232](bug-232-since-from-a-proxy-just-cut-off.md) | A proxy that had just been cut off still had removals refused | fixed |
 | [234](bug-234-restore-overfills-the-setup.md) | A restore that overlapped a deploy could leave a setup too large for a backup | fixed |
 | [235](bug-235-waiting-founder-raises-no-alert.md) | A first proxy that waited for `confirm-disk` raised no alert | fixed |
 | [227](bug-227-a-seed-does-not-settle.md) | After a freeze, a region's shelves were led from abroad for minutes | fixed |

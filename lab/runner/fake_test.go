@@ -98,6 +98,7 @@ func (f *fake) emulate(switches []byte) error {
 }
 
 func (f *fake) CheckToken([]byte, time.Duration) node.CommandResult { return node.CommandResult{} }
+func (f *fake) NewestAtlas(time.Duration) node.CommandResult        { return node.CommandResult{} }
 func (f *fake) ConfirmDisk() []object.ShelfID                       { return nil }
 
 func (f *fake) Submit(op *object.Operation, _ time.Duration) node.Answer {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/sim"
@@ -271,5 +272,25 @@ func TestKeysOfARegionWorkThoughItsOnlyProxyWentBeforeItHadAShelf(t *testing.T) 
 		s.Add("london")
 		s.MustSettle()
 		s.Expect("tokyo-1", "k@london", "1")
+	})
+}
+
+func TestAProxyThatHasJustBeenCutOffNamesNoOldAtlasAsTheNewest(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		cutOff := s.MachineOf(s.Status("frankfurt-1").Leader) // which takes itself for the leader a little longer
+		others := slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m == cutOff })
+		heal := s.Isolate(cutOff)
+		var result *node.CommandResult
+		cutOff.NewestAtlas(func(r node.CommandResult) { result = &r })
+		if s.Await("an answer", func() bool { return result != nil }); result.Status == object.Succeeded {
+			t.Fatalf("it names version %d", result.Atlas.Version)
+		}
+		changed := s.Command(others[0].Name, atlas.Command{Leave: []string{others[1].Name}}).Atlas.Version
+		heal()
+		result = nil
+		cutOff.NewestAtlas(func(r node.CommandResult) { result = &r })
+		if s.Await("an answer", func() bool { return result != nil }); result.Status != object.Succeeded || result.Atlas.Version < changed {
+			t.Fatalf("after version %d it answers %v: %s", changed, result.Status, result.Detail)
+		}
 	})
 }

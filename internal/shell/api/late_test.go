@@ -69,8 +69,17 @@ func TestALateRequestSparesALaterProxyOfTheName(t *testing.T) {
 }
 
 func TestACommandIsNotDatedByAnOldAtlas(t *testing.T) {
+	removeBehindACutOffProxy(t, script{behind: node.CaughtUp - node.Isolated})
+}
+
+func TestACommandIsNotDatedByAProxyThatHasJustBeenCutOff(t *testing.T) {
+	removeBehindACutOffProxy(t, script{unled: true})
+}
+
+func removeBehindACutOffProxy(t *testing.T, cut script) {
+	t.Helper()
 	cutOff, current := start(t, Config{}), start(t, Config{})
-	cutOff.play(script{behind: node.CaughtUp - node.Isolated})
+	cutOff.play(cut)
 	next := current.Atlas().Edit()
 	next.ProxyNamed("virginia-1").Joined = next.Version
 	current.atlas.Store(next)

@@ -307,7 +307,7 @@ paths:
       parameters:
         - {name: traffic, in: query, description: Adds the traffic of the last five minutes., schema: {type: boolean}}
         - {name: local, in: query, description: "Asks no other proxy, and so answers at once, with complete false and no outages. It is for a command's `since` or `run`.", schema: {type: boolean}}
-        - {name: current, in: query, description: "A proxy whose atlas may be old answers 503.", schema: {type: boolean}}
+        - {name: current, in: query, description: "The atlas has every change that was confirmed before the request. A proxy that cannot learn that from the atlas's leader answers 503.", schema: {type: boolean}}
         - {name: restart, in: query, description: "Asks the other voters, so that restart_strands has all that a restart would stop. Leaves out outages.", schema: {type: boolean}}
       responses:
         "200":

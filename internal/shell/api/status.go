@@ -22,8 +22,10 @@ const (
 )
 
 func (s *Server) status(x *exchange) *problem {
-	if has := s.backend.Freshness(); has != node.CaughtUp && x.query("current") == "true" {
-		return fromRequest(object.Unavailable, has.Refusal(s.backend.Atlas()), true)
+	if x.query("current") == "true" {
+		if p := s.awaitNewestAtlas(x.timeout); p != nil {
+			return p
+		}
 	}
 	if x.query("local") == "true" {
 		status := s.describe(nil)
@@ -57,6 +59,18 @@ func (s *Server) status(x *exchange) *problem {
 	status.Hot = slices.DeleteFunc(status.Hot, func(hot client.HotObject) bool { return !mayRead || !x.covers(hot.Key) })
 	status.Hot = status.Hot[:min(len(status.Hot), maxHotObjects)]
 	return x.answerWith(status)
+}
+
+// awaitNewestAtlas asks the atlas's leader, since a proxy counts as caught up for a while after it was cut off.
+// It leaves the client time to try another proxy.
+func (s *Server) awaitNewestAtlas(timeout time.Duration) *problem {
+	if has := s.backend.Freshness(); has != node.CaughtUp {
+		return fromRequest(object.Unavailable, has.Refusal(s.backend.Atlas()), true)
+	}
+	if result := s.backend.NewestAtlas(min(timeout/2, statusTimeout)); result.Status != object.Succeeded {
+		return fromRequest(object.Unavailable, result.Detail, true)
+	}
+	return nil
 }
 
 func (s *Server) describe(cluster *atlas.ClusterStatus) client.Status {
