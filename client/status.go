@@ -138,6 +138,8 @@ type ShelfStatus struct {
 	Stranded bool `json:"stranded"`
 	// Timeless is set while the clocks that its holder hears disagree, so that calls which need the time wait.
 	Timeless bool `json:"timeless,omitempty"`
+	// NoRoom is set while it keeps a voter that is leaving or gone, since no other proxy has room for it.
+	NoRoom bool `json:"no_room,omitempty"`
 }
 
 // HotObject is a busy object and the regions that want it.

@@ -200,5 +200,6 @@ and the README describes [those that are open](../README.md#known-issues).
 | [247](bug-247-content-range-ignored.md) | A write ignored `Content-Range` | fixed |
 | [248](bug-248-a-relay-withholds-states.md) | A relay withheld new states from a subscriber that had just come back | fixed |
 | [250](bug-250-majority-in-a-lost-region.md) | A lost region could be planned most of a group's voters | fixed |
+| [251](bug-251-leave-waits-for-room-in-silence.md) | A leave waited for room, and the status did not say so | fixed |
 | [242](bug-242-recover-atlas-dead-end.md) | With two survivors the atlas could not be recovered, and the cluster stopped for good | fixed |
 | [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | fixed |

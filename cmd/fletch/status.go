@@ -166,6 +166,10 @@ func describeTrouble(w io.Writer, s *client.Status) {
 		case shelf.Short:
 			fmt.Fprintf(w, "%s has %d healthy voters of %d.\n", name, len(shelf.Healthy), len(shelf.Voters))
 		}
+		if shelf.NoRoom {
+			fmt.Fprintf(w, "%s keeps a voter that is leaving or gone, since no other proxy has ROOM for it. A leave waits for that. "+
+				"Add a proxy in that voter's region, or delete objects. Its voters: %s.\n", name, describeVoters(s, &shelf))
+		}
 		if shelf.Timeless {
 			fmt.Fprintf(w, "%s cannot tell the time, since the clocks of %s disagree. Procedures that use it wait, and follow-ups may. "+
 				"Correct the wrong clock, or bring back another voter.\n", name, strings.Join(shelf.Healthy, ", "))

@@ -242,7 +242,7 @@ func (v view) describeShelves() []client.ShelfStatus {
 			Home: v.proxy(shelf.Home), Holder: v.proxy(report.Holder), Term: report.Term,
 			Voters: v.lives(shelf.Voters), Healthy: v.proxies(report.Healthy), Objects: report.Objects,
 			Short: report.Short, Stranded: report.Holder == 0 && (shelf.Stranded || v.lacksQuorum(shelf, report.Members)),
-			Timeless: report.Holder != 0 && report.Timeless,
+			Timeless: report.Holder != 0 && report.Timeless, NoRoom: report.NoRoom,
 		})
 	}
 	return shelves

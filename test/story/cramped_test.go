@@ -1,0 +1,46 @@
+package story_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+func TestTheStatusSaysWhenALeaveWaitsForRoom(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const at = "frankfurt-1"
+		id := s.Shelf("osaka-2")
+		for range 5 {
+			overwrite(s, "osaka-2", s.UnusedKey("osaka-2"), filler("x", 200<<10))
+		}
+		voters := votersOf(s, id)
+		for _, m := range s.Machines() {
+			if m.SetMemory(1 << 30); !slices.Contains(voters, m) {
+				m.SetMemory(1 << 20)
+			}
+		}
+		s.Advance(3 * time.Second)
+		cramped := func() bool {
+			return slices.ContainsFunc(s.Status(at).Shelves, func(shelf atlas.ShelfStatus) bool { return shelf.ID == id && shelf.NoRoom })
+		}
+		if cramped() {
+			t.Fatal("a shelf that needs no new voter is said to lack room")
+		}
+		leaver := voters[2].ID()
+		s.Command(at, atlas.Command{Leave: []string{voters[2].Name}})
+		s.Advance(30 * time.Second)
+		if state := s.Atlas().Proxy(leaver).State; state != atlas.Leaving || !cramped() {
+			t.Fatalf("the proxy is %v, and the status says that room is lacking: %t", state, cramped())
+		}
+		for _, m := range s.Machines() {
+			m.SetMemory(1 << 30)
+		}
+		s.Await("the end of the leave", func() bool { return s.Atlas().Proxy(leaver).State == atlas.Removed })
+		if cramped() {
+			t.Error("the status still says that room is lacking")
+		}
+	})
+}
