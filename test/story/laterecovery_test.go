@@ -96,6 +96,7 @@ func TestARecoveryOfTheAtlasDoesNotOutlastAPauseOfItsProxy(t *testing.T) {
 				if result.Status == object.Succeeded {
 					t.Fatalf("%v are removed in a later outage", named)
 				}
+				s.Advance(2 * time.Second) // a voter that has just thawed still believes in its leader
 				if v := s.RecoverAtlas(at.Name, named...); v.Status != object.Succeeded {
 					t.Fatalf("a new request ends with: %s", v.Detail)
 				}

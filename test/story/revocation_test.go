@@ -217,3 +217,18 @@ func TestARevocationIsConfirmedAfterMostProxiesHaveDiedOneByOne(t *testing.T) {
 		t.Error(v.Detail)
 	}
 }
+
+// The power fails just as a newcomer is admitted. It never hears so, and can ask again only once the atlas has a leader.
+func TestAfterAPowerCutNobodyWaitsForAProxyThatNeverStarted(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 1)
+	key, newcomer := s.Create("osaka-1"), s.Machine("tokyo-1").Namesake()
+	newcomer.Name, newcomer.Addr, newcomer.URL = "tokyo-2", "tokyo-2", "http://tokyo-2"
+	if v := s.Command("osaka-1", atlas.Command{Join: newcomer}); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	s.Advance(500 * time.Millisecond)
+	restartAfter(s, time.Second, s.Machine("osaka-1"), s.Machine("tokyo-1"), s.Machine("seoul-1"))
+	s.Advance(5 * time.Second)
+	s.Expect("osaka-1", key, "0")
+}
