@@ -78,6 +78,9 @@ func TestARecoveryOfTheAtlasDoesNotOutlastAPauseOfItsProxy(t *testing.T) {
 					}
 					s.Advance(8 * time.Second)
 				}
+				story.Intercept(s, func(l story.Sent[*replica.Message]) bool { // so that no voter is replaced between the outages
+					return l.Message.Group == 0 && l.Message.Snapshot != nil
+				})
 				forNamed((*sim.Machine).Pause)
 				var result *node.CommandResult
 				at.RecoverAtlas(named, func(v node.CommandResult) { result = &v })
@@ -96,7 +99,6 @@ func TestARecoveryOfTheAtlasDoesNotOutlastAPauseOfItsProxy(t *testing.T) {
 				if result.Status == object.Succeeded {
 					t.Fatalf("%v are removed in a later outage", named)
 				}
-				s.Advance(2 * time.Second) // a voter that has just thawed still believes in its leader
 				if v := s.RecoverAtlas(at.Name, named...); v.Status != object.Succeeded {
 					t.Fatalf("a new request ends with: %s", v.Detail)
 				}
