@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 )
@@ -65,5 +66,20 @@ func TestTheAtlasKeepsTimeWhenAllClocksAreHeardLate(t *testing.T) {
 	f.View.Past = noon
 	if latest := hearing(f, noon-hour, noon-hour, noon-hour).latest(); latest < noon {
 		t.Errorf("it may be at most %d ms from noon, which has come", latest-noon)
+	}
+}
+
+func TestATimeThatGoesBackIsDoubtedForAWhile(t *testing.T) {
+	e := &env.Env{Now: time.Minute}
+	c := newClockSync(e, noon)
+	c.tick([]replica.Epoch{replica.EpochOf(noon, e.Now)}, noon)
+	heldUp := []replica.Epoch{replica.EpochOf(noon-10_000, e.Now)}
+	for i := range mostDoubts {
+		if c.tick(heldUp, noon); c.wall() != noon {
+			t.Fatalf("after %d ticks the time has gone back by %d ms", i+1, noon-c.wall())
+		}
+	}
+	if c.tick(heldUp, noon); c.wall() == noon {
+		t.Error("the groups are never believed")
 	}
 }
