@@ -194,6 +194,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [239](bug-239-list-flag-cut-at-a-newline.md) | The command line dropped all after the first newline of a list | fixed |
 | [240](bug-240-repeat-refused-by-a-full-setup.md) | Once the setup was full, the repeat of a command that had succeeded got 400 | fixed |
 | [241](bug-241-endless-timeout.md) | An endless timeout ended an operation at once | fixed |
+| [243](bug-243-large-shelf-never-keeps-a-leader.md) | A shelf with 2 million objects never kept a leader | fixed |
 | [244](bug-244-many-keys-keep-a-withdrawn-one.md) | An issuer with over 32 keys kept its withdrawn keys valid | fixed |
 | [245](bug-245-checkout-of-nan-seats.md) | TypeScript's checkout of `NaN` seats bought what the cart held | fixed |
 | [246](bug-246-getters-were-not-sent.md) | TypeScript dropped a txn's `if` that was a getter of a class | fixed |

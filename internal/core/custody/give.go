@@ -204,7 +204,7 @@ func (g *giver) Departing(key object.Key) *object.Object {
 	if g.courier.Exposed(key) {
 		return nil // it may have left, and changed since
 	}
-	forward := g.pipeline.Draft.Forwards[key]
+	forward := g.pipeline.Draft.Forwards.Get(key)
 	id := shelf.Lane{Peer: forward.Shelf}
 	for _, parcel := range g.pipeline.Draft.Lane(id).Outbox[len(g.sendable(id)):] {
 		for _, o := range parcel.Objects {
@@ -311,7 +311,7 @@ func (g *giver) retrieve(id shelf.Lane, taken uint64) {
 	g.backlog.checkBuckets()
 	for _, key := range keys {
 		g.pipeline.Touch(key)
-		a := object.Arrow{Key: key, Place: g.pipeline.Draft.Forwards[key]}
+		a := object.Arrow{Key: key, Place: g.pipeline.Draft.Forwards.Get(key)}
 		g.pipeline.OnCommit(Urgent, func() {
 			g.router.Point(a)
 			g.backlog.addForward(a, 0)

@@ -62,7 +62,7 @@ func (h *handoff) Revive(r *shelf.Revival) {
 	forwards := slices.Clone(r.Forwards)
 	for i, o := range r.Objects {
 		keys[i] = o.Key
-		forwards = append(forwards, object.Arrow{Key: o.Key, Place: h.pipeline.Draft.Forwards[o.Key]})
+		forwards = append(forwards, object.Arrow{Key: o.Key, Place: h.pipeline.Draft.Forwards.Get(o.Key)})
 		h.pipeline.Touch(o.Key)
 	}
 	h.pipeline.OnCommit(Urgent, func() {

@@ -29,7 +29,7 @@ func TestAForwardIsOfferedFromTheTakeUntilItsBucketConfirms(t *testing.T) {
 		t.Fatalf("%d updates and then %d, want one each time", len(first), len(second))
 	}
 	r.Receive(&wire.DirectoryUpdated{From: first[0].To, To: here, Arrows: first[0].Arrows})
-	if len(updates()) > 0 || len(r.Committed.Forwards) > 0 {
+	if len(updates()) > 0 || r.Committed.Forwards.Len() > 0 {
 		t.Error("the forward outlives its confirmation")
 	}
 }

@@ -103,7 +103,7 @@ func (s *wants) ask(key object.Key, q *Queue, again bool) {
 	}
 	q.askedAt = now
 	q.askedFor = q.Waiters[0].Rank
-	if forward := s.Leader.Draft.Forwards[key]; forward.Moves > q.Place.Moves {
+	if forward := s.Leader.Draft.Forwards.Get(key); forward.Moves > q.Place.Moves {
 		q.Place = forward
 	}
 	route := wire.Route{Key: key, Place: q.Place, Consulted: true, Retry: again}

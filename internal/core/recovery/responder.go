@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -132,17 +131,18 @@ func (p *Participant) listNames(e *inventory, m *wire.InventoryRequest, left map
 	}
 	held, directory := map[object.Key]object.Place{}, map[object.Key]object.Place{}
 	for key, moves := range left {
-		held[key] = object.Place{Shelf: state.ID, Moves: moves}
+		if asked(key) {
+			held[key] = object.Place{Shelf: state.ID, Moves: moves}
+		}
 	}
-	for o := range state.Objects.All {
-		held[o.Key] = object.Place{Shelf: state.ID, Moves: o.Moves}
+	for _, key := range state.Objects.Select(asked) {
+		held[key] = object.Place{Shelf: state.ID, Moves: state.Objects.Peek(key).Moves}
 	}
-	maps.DeleteFunc(held, func(key object.Key, _ object.Place) bool { return !asked(key) })
 	for _, bucket := range state.Buckets {
 		relevant(directory, bucket.Directory.All)
 	}
 	e.Held, e.Directory = shelf.Arrows(held), shelf.Arrows(directory)
-	e.Forwards = shelf.Arrows(relevant(map[object.Key]object.Place{}, maps.All(state.Forwards)))
+	e.Forwards = shelf.Arrows(relevant(map[object.Key]object.Place{}, state.Forwards.All))
 }
 
 func (p *Participant) tickWatch() {

@@ -2,7 +2,6 @@ package shelf
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -41,7 +40,7 @@ func Arrows(places map[object.Key]object.Place) []object.Arrow {
 // Hint is what a shelf knows of an object that it does not hold: the newest place
 // among its forwards and directory entries, or that the name is unused.
 func (s *State) Hint(key object.Key) (place object.Place, unused bool) {
-	place = s.Forwards[key]
+	place = s.Forwards.Get(key)
 	if bucket := s.Buckets[key.Bucket()]; bucket != nil {
 		entry, allocated := bucket.Directory.get(key)
 		if !allocated {
@@ -65,7 +64,7 @@ func (s *State) allocate(key object.Key) {
 	bucket := s.Buckets[key.Bucket()]
 	stub := &object.Object{Key: key, Version: bucket.HighWater.Version, Moves: bucket.HighWater.Moves + 1, Dropped: bucket.HighWater.Dropped}
 	bucket.Directory.set(key, object.Place{Shelf: s.ID, Moves: stub.Moves})
-	delete(s.Forwards, key)
+	s.Forwards.delete(key)
 	s.add(stub)
 }
 
@@ -85,14 +84,9 @@ func (s *State) updateDirectory(arrows []object.Arrow) {
 }
 
 func (s *State) dropForwards(arrows []object.Arrow) {
-	s.mostForwards = max(s.mostForwards, len(s.Forwards))
 	for _, a := range arrows {
-		if s.Forwards[a.Key] == a.Place {
-			delete(s.Forwards, a.Key)
+		if s.Forwards.Get(a.Key) == a.Place {
+			s.Forwards.delete(a.Key)
 		}
-	}
-	if tooRoomy(len(s.Forwards), s.mostForwards) {
-		s.Forwards = maps.Collect(maps.All(s.Forwards))
-		s.mostForwards = 0
 	}
 }

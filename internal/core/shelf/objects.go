@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -21,9 +19,7 @@ import (
 //   - ring has the same as unpacked, and ring[u.slot] is u.
 //   - Visitors and the carriers of follow-ups are never packed.
 type Objects struct {
-	// packed goes by the keys' digests, so as not to keep each key twice. Of two objects with
-	// one digest, the second stays unpacked.
-	packed   map[uint64]packed
+	packed   packedSet
 	unpacked map[object.Key]*unpacked
 	// Pack goes round the ring, as a clock's hand does.
 	ring []*unpacked
@@ -56,16 +52,14 @@ const (
 )
 
 func newObjects() *Objects {
-	return &Objects{packed: map[uint64]packed{}, unpacked: map[object.Key]*unpacked{}}
+	return &Objects{unpacked: map[object.Key]*unpacked{}}
 }
 
-func digestOf(key object.Key) uint64 { return xxhash.Sum64String(string(key)) }
-
 // Len counts the objects.
-func (t *Objects) Len() int { return len(t.packed) + len(t.unpacked) }
+func (t *Objects) Len() int { return t.packed.count + len(t.unpacked) }
 
 // Has reports whether an object is here.
-func (t *Objects) Has(key object.Key) bool { return t.unpacked[key] != nil || t.findPacked(key) != "" }
+func (t *Objects) Has(key object.Key) bool { return t.unpacked[key] != nil || t.packed.get(key) != "" }
 
 // Get returns an object, or nil if it is not here. The state's changes show in it until the next Pack.
 func (t *Objects) Get(key object.Key) *object.Object {
@@ -81,7 +75,7 @@ func (t *Objects) Peek(key object.Key) *object.Object {
 	if u := t.unpacked[key]; u != nil {
 		return &u.Object
 	}
-	if p := t.findPacked(key); p != "" {
+	if p := t.packed.get(key); p != "" {
 		return new(p.unpack(key))
 	}
 	return nil
@@ -94,7 +88,7 @@ func (t *Objects) All(yield func(*object.Object) bool) {
 			return
 		}
 	}
-	for _, p := range t.packed {
+	for p := range t.packed.all {
 		if !yield(new(p.unpack(clone(p.key())))) {
 			return
 		}
@@ -112,25 +106,23 @@ func (t *Objects) Visitors() (keys []object.Key) {
 	return keys
 }
 
-// keys lists them all, in ascending order.
-func (t *Objects) keys() []object.Key {
-	keys := slices.AppendSeq(make([]object.Key, 0, t.Len()), maps.Keys(t.unpacked))
-	for _, p := range t.packed {
-		keys = append(keys, clone(p.key()))
+// Select lists, in no order, the keys that match. It unpacks nothing, and match must not keep a key.
+func (t *Objects) Select(match func(object.Key) bool) (keys []object.Key) {
+	for _, u := range t.ring {
+		if match(u.Key) {
+			keys = append(keys, u.Key)
+		}
 	}
-	slices.Sort(keys)
+	for p := range t.packed.all {
+		if match(p.key()) {
+			keys = append(keys, clone(p.key()))
+		}
+	}
 	return keys
 }
 
 // clone is for a key that is part of a longer string, all of which its keeper would otherwise keep alive.
 func clone(key object.Key) object.Key { return object.Key(strings.Clone(string(key))) }
-
-func (t *Objects) findPacked(key object.Key) packed {
-	if p := t.packed[digestOf(key)]; p != "" && p.key() == key {
-		return p
-	}
-	return ""
-}
 
 // use unpacks an object if need be. It returns nil if there is none.
 func (t *Objects) use(key object.Key) *unpacked {
@@ -138,11 +130,10 @@ func (t *Objects) use(key object.Key) *unpacked {
 		u.laps = 0
 		return u
 	}
-	p := t.findPacked(key)
+	p := t.packed.take(key)
 	if p == "" {
 		return nil
 	}
-	delete(t.packed, digestOf(key))
 	u := &unpacked{Object: p.unpack(key), was: p}
 	t.link(u)
 	return u
@@ -212,11 +203,10 @@ func (u *unpacked) idle() bool {
 
 // pack packs an object, if it may be.
 func (t *Objects) pack(u *unpacked) {
-	digest := digestOf(u.Key)
-	if u.Home != 0 || len(u.FollowUps) > 0 || t.packed[digest] != "" || u.Size() > largestPacked {
+	if u.Home != 0 || len(u.FollowUps) > 0 || u.Size() > largestPacked {
 		return
 	}
-	t.packed[digest] = t.encode(u)
+	t.packed.add(t.encode(u))
 	t.unlink(u)
 }
 
@@ -230,7 +220,7 @@ func (t *Objects) encode(u *unpacked) packed {
 		if twin := c.unpacked[u.Key]; twin != nil {
 			c.pack(twin)
 		}
-		if p := c.findPacked(u.Key); string(p) == string(t.scratch) {
+		if p := c.packed.get(u.Key); string(p) == string(t.scratch) {
 			return p
 		}
 	}
@@ -242,7 +232,7 @@ func tooRoomy(length, most int) bool { return most > 1024+4*length }
 
 // draft returns a copy that may change on its own.
 func (t *Objects) draft() *Objects {
-	draft := &Objects{packed: maps.Clone(t.packed), unpacked: make(map[object.Key]*unpacked, len(t.ring)), committed: t}
+	draft := &Objects{packed: t.packed.clone(), unpacked: make(map[object.Key]*unpacked, len(t.ring)), committed: t}
 	for _, u := range t.ring {
 		draft.add(&u.Object)
 	}
@@ -251,12 +241,12 @@ func (t *Objects) draft() *Objects {
 
 // Captured is a state's objects as they were at one moment. Any goroutine may read it.
 type Captured struct {
-	packed   []packed
+	packed   packedSet
 	unpacked []object.Object
 }
 
 func (t *Objects) capture() Captured {
-	c := Captured{slices.AppendSeq(make([]packed, 0, len(t.packed)), maps.Values(t.packed)), make([]object.Object, len(t.ring))}
+	c := Captured{t.packed.clone(), make([]object.Object, len(t.ring))}
 	for i, u := range t.ring {
 		c.unpacked[i] = u.Object
 	}
@@ -264,31 +254,25 @@ func (t *Objects) capture() Captured {
 }
 
 // Len counts the objects.
-func (c Captured) Len() int { return len(c.packed) + len(c.unpacked) }
+func (c Captured) Len() int { return c.packed.count + len(c.unpacked) }
 
-// All yields the objects in ascending order of key. It sorts them each time.
+// All yields the objects in ascending order of key. It sorts the unpacked ones each time.
 func (c Captured) All(yield func(*object.Object) bool) {
-	type entry struct {
-		key   object.Key
-		index int // in packed, and beyond that in unpacked
-	}
-	entries := make([]entry, 0, c.Len())
-	for _, p := range c.packed {
-		entries = append(entries, entry{p.key(), len(entries)})
-	}
+	rest := make([]*object.Object, len(c.unpacked))
 	for i := range c.unpacked {
-		entries = append(entries, entry{c.unpacked[i].Key, len(entries)})
+		rest[i] = &c.unpacked[i]
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
-	for _, e := range entries {
-		var o *object.Object
-		if e.index < len(c.packed) {
-			o = new(c.packed[e.index].unpack(e.key))
-		} else {
-			o = &c.unpacked[e.index-len(c.packed)]
+	slices.SortFunc(rest, func(a, b *object.Object) int { return cmp.Compare(a.Key, b.Key) })
+	for p := range c.packed.all {
+		key := p.key()
+		for ; len(rest) > 0 && rest[0].Key < key; rest = rest[1:] {
+			if !yield(rest[0]) {
+				return
+			}
 		}
-		if !yield(o) {
+		if !yield(new(p.unpack(key))) {
 			return
 		}
 	}
+	slices.Values(rest)(yield)
 }

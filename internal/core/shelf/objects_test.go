@@ -3,6 +3,8 @@ package shelf_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"slices"
@@ -130,5 +132,63 @@ func TestLookingForAPackedObjectCopiesNothing(t *testing.T) {
 	rest(s)
 	if made := testing.AllocsPerRun(10, func() { s.Objects.Has(key) }); made > 0 {
 		t.Errorf("%v allocations", made)
+	}
+}
+
+// Enough objects come and go to split pages and to empty them, while older copies still share those.
+func TestCopiesKeepTheirObjectsInOrderWhateverIsPacked(t *testing.T) {
+	r, s, held := rand.New(rand.NewPCG(1, 2)), withBuckets(), map[object.Key]bool{}
+	var checks []func()
+	for _, share := range []float64{0.9, 0.5, 0.01, 0, 0.7} {
+		for _, n := range r.Perm(1500) {
+			name, wanted := object.Key(fmt.Sprintf("%d@osaka", n)), r.Float64() < share
+			switch {
+			case wanted && !held[name]:
+				apply(s, shelf.Change{Allocate: name})
+				held[name] = true
+			case !wanted && held[name]:
+				apply(s, shelf.Change{Reclaim: name})
+				delete(held, name)
+			}
+			if n%4 == 0 {
+				s.Objects.Pack()
+			}
+		}
+		want, draft, walk, contents := slices.Sorted(maps.Keys(held)), s.Draft(), s.Walk(), s.Contents()
+		checks = append(checks, func() {
+			var walked, captured []object.Key
+			for !walk.Done() {
+				walked = append(walked, walk.Next())
+			}
+			for o := range contents.Objects.All {
+				captured = append(captured, o.Key)
+			}
+			lost := slices.ContainsFunc(want, func(key object.Key) bool { return draft.Objects.Get(key) == nil })
+			if lost || draft.Objects.Len() != len(want) || !slices.Equal(walked, want) || !slices.Equal(captured, want) {
+				t.Errorf("of %d objects, a draft has %d, a walk %d and a capture %d, or they differ", len(want), draft.Objects.Len(), len(walked), len(captured))
+			}
+		})
+	}
+	for _, check := range checks {
+		check()
+	}
+}
+
+func TestAShelfIsVacantExactlyWhileNoObjectHasAValue(t *testing.T) {
+	s := withBuckets()
+	apply(s, shelf.Change{Allocate: key})
+	for version, value := range []string{"1", "2", "", "", "3", ""} {
+		apply(s, write(key, []byte(value), object.Version(version+1)))
+		restored, _ := shelf.Restore(s.ID, s.Snapshot().Bytes())
+		if want := value == ""; s.Vacant() != want || s.Draft().Vacant() != want || restored.Vacant() != want {
+			t.Errorf("with the value %q, vacant is not %v", value, want)
+		}
+	}
+	arrive(s, &object.Object{Key: "guest", Value: []byte("1")})
+	occupied, lane := !s.Vacant(), shelf.Lane{Peer: 2}
+	apply(s, shelf.Change{Give: &shelf.Give{Lane: lane, Objects: []shelf.Transfer{{Key: "guest"}}}})
+	apply(s, shelf.Change{Forget: &shelf.Through{Lane: lane, Number: 1}})
+	if !occupied || !s.Vacant() {
+		t.Errorf("occupied with a guest: %v; vacant after it: %v", occupied, s.Vacant())
 	}
 }

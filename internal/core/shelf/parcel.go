@@ -35,7 +35,7 @@ func (s *State) give(g *Give) {
 		o.Moves++
 		o.Home = transfer.Home
 		parcel.Objects[i] = o
-		s.Forwards[o.Key] = object.Place{Shelf: parcel.Taker, Moves: o.Moves}
+		s.Forwards.set(o.Key, object.Place{Shelf: parcel.Taker, Moves: o.Moves})
 	}
 	for _, id := range g.Buckets {
 		packed := s.Buckets[id].pack(id)
@@ -64,7 +64,7 @@ func (s *State) take(p *Parcel) {
 			continue
 		}
 		s.add(o)
-		delete(s.Forwards, o.Key)
+		s.Forwards.delete(o.Key)
 	}
 	for i := range p.Buckets {
 		s.Buckets[p.Buckets[i].ID] = p.Buckets[i].unpack()
@@ -87,8 +87,8 @@ func (s *State) adoptGive(c *AdoptGive) {
 		} else {
 			s.Passed = append(s.Passed, Copy{a.Key, a.Place.Moves - 1})
 		}
-		if a.Place.Moves > s.Forwards[a.Key].Moves {
-			s.Forwards[a.Key] = a.Place
+		if a.Place.Moves > s.Forwards.Get(a.Key).Moves {
+			s.Forwards.set(a.Key, a.Place)
 		}
 	}
 }
@@ -114,7 +114,7 @@ func (s *State) retrieve(taken *Through) {
 			}
 			s.add(o)
 			// The bucket may have been told of the move that never ended.
-			s.Forwards[o.Key] = object.Place{Shelf: s.ID, Moves: o.Moves}
+			s.Forwards.set(o.Key, object.Place{Shelf: s.ID, Moves: o.Moves})
 		}
 		for i := range p.Buckets {
 			bucket := p.Buckets[i].unpack()

@@ -21,11 +21,11 @@ func (s *State) FencedLost(id object.ShelfID) bool {
 func (s *State) revive(r *Revival) {
 	for _, o := range r.Objects {
 		s.add(o)
-		s.Forwards[o.Key] = object.Place{Shelf: s.ID, Moves: o.Moves}
+		s.Forwards.set(o.Key, object.Place{Shelf: s.ID, Moves: o.Moves})
 	}
 	for _, a := range r.Forwards {
-		if a.Place.Moves > s.Forwards[a.Key].Moves {
-			s.Forwards[a.Key] = a.Place
+		if a.Place.Moves > s.Forwards.Get(a.Key).Moves {
+			s.Forwards.set(a.Key, a.Place)
 		}
 	}
 	for i := range r.Buckets {

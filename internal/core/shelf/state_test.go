@@ -178,7 +178,7 @@ func (tr *trade) Seal(t *testing.T) {
 
 func (tr *trade) UpdateDirectory(t *testing.T) {
 	s, _, _, _ := tr.pair()
-	forwards := shelf.Arrows(s.Forwards)
+	forwards := s.Forwards.Arrows()
 	if len(forwards) == 0 {
 		return // a change cannot be empty
 	}
@@ -233,7 +233,7 @@ func (tr *trade) Check(t *testing.T) {
 
 func (tr *trade) forwarded(key object.Key, beyond object.Place) bool {
 	for _, s := range tr.shelves {
-		if s.Forwards[key].Moves > beyond.Moves {
+		if s.Forwards.Get(key).Moves > beyond.Moves {
 			return true
 		}
 	}

@@ -37,7 +37,9 @@ func (s *State) write(w *Write) {
 	o := s.held(w.Key)
 	value := w.over(o.Value)
 	s.bytes += len(value) - len(o.Value)
+	s.existing -= existence(o)
 	o.Value, o.Version = value, w.Version
+	s.existing += existence(o)
 }
 
 // over returns the value that the write makes of another. It shares no memory with

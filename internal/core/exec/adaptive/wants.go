@@ -128,7 +128,7 @@ func (p *policy) Missing(key object.Key, q *exec.Queue) {
 	rate := q.LeftAtRate
 	q.LeftAtRate = 0
 	if rate >= access.Busy && p.loans[key] == nil {
-		p.follow(key, q, wire.ObjectHint{Place: p.Leader.Draft.Forwards[key], Counted: true})
+		p.follow(key, q, wire.ObjectHint{Place: p.Leader.Draft.Forwards.Get(key), Counted: true})
 	}
 }
 

@@ -1,0 +1,87 @@
+package custody
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// crowded is a shelf with some idle stubs and some forwards, as a follower has it.
+func crowded(t *testing.T, stubs, forwards int) *shelf.State {
+	t.Helper()
+	parcel, revival := &shelf.Parcel{Giver: far, Taker: here, Number: 1}, &shelf.Revival{}
+	for n := range stubs {
+		parcel.Objects = append(parcel.Objects, &object.Object{Key: object.Key(fmt.Sprintf("stub/%d@east", n)), Moves: 1})
+	}
+	for n := range forwards {
+		revival.Forwards = append(revival.Forwards, object.Arrow{Key: object.Key(fmt.Sprintf("gone/%d@east", n)), Place: object.Place{Shelf: far, Moves: 2}})
+	}
+	state := shelf.New(here)
+	state.Apply(&shelf.Change{Take: parcel})
+	state.Apply(&shelf.Change{Revive: revival})
+	state, err := shelf.Restore(here, state.Snapshot().Bytes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return state
+}
+
+func allocated(work func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+// A leader sends no heartbeat during a round. Bytes allocated stand in for the time, which a busy machine would blur.
+func TestNoRoundOfALeaderGoesOverAWholeShelf(t *testing.T) {
+	const count, mostBytesEach = 40_000, 4
+	state := crowded(t, count, count)
+	var r *rig
+	for _, round := range []struct {
+		name string
+		work func()
+	}{
+		{"beginning a term", func() { r = lead(state, 1) }},
+		{"a snapshot", func() { state.Snapshot() }},
+		{"a backup's marker", func() { state.Contents() }},
+		{"a report", func() { state.Vacant() }},
+		{"beginning a sweep", func() { r.Draft.Walk() }},
+		{"passing on forwards", func() {
+			r.env.Scale = func(int) int { return 2 }
+			r.env.Now += directoryEvery
+			r.maintenance.updateDirectories()
+		}},
+		{"beginning to retire", func() {
+			self := r.env.View.Shelf(here)
+			self.State, self.Successor = atlas.Retiring, halfway
+			r.maintenance.retire()
+		}},
+	} {
+		if bytes := allocated(round.work); bytes > count*mostBytesEach {
+			t.Errorf("%s takes %d bytes for each object", round.name, bytes/count)
+		}
+	}
+}
+
+func TestEveryInheritedForwardIsOfferedThoughTheyTakeTurns(t *testing.T) {
+	const count, limit = 200, 2
+	r := lead(crowded(t, 0, count), 1)
+	r.env.Scale = func(int) int { return limit }
+	for range count / limit {
+		r.env.Now += directoryEvery
+		r.maintenance.updateDirectories()
+		for _, update := range sent[*wire.UpdateDirectory](r) {
+			r.Receive(&wire.DirectoryUpdated{From: update.To, To: here, Arrows: update.Arrows})
+		}
+	}
+	if left := r.Draft.Forwards.Len(); left > 0 {
+		t.Errorf("%d of %d forwards are left", left, count)
+	}
+}
