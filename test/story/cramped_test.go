@@ -6,23 +6,54 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
+
+// cramp fills a shelf in Osaka so that only its own voters have room for it.
+func cramp(s *story.Stage) (id object.ShelfID, voters []*sim.Machine) {
+	id = s.Shelf("osaka-2")
+	for range 5 {
+		overwrite(s, "osaka-2", s.UnusedKey("osaka-2"), filler("x", 200<<10))
+	}
+	voters = votersOf(s, id)
+	for _, m := range s.Machines() {
+		if slices.Contains(voters, m) {
+			m.SetMemory(1 << 30)
+		} else {
+			m.SetMemory(1 << 20)
+		}
+	}
+	s.Advance(3 * time.Second)
+	return id, voters
+}
+
+func TestANewLeaderOfTheAtlasOverfillsNoProxy(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const at = "frankfurt-1"
+		id, voters := cramp(s)
+		leader := s.MachineOf(s.Status(at).Leader)
+		if !slices.Contains(voters, leader) {
+			t.Fatalf("%s leads the atlas, and does not vote in the shelf", leader.Name)
+		}
+		s.Command(at, atlas.Command{Leave: []string{leader.Name}})
+		s.Advance(10 * time.Second)
+		if s.Status(at).Leader == leader.ID() {
+			t.Fatal("the atlas has no new leader")
+		}
+		for _, m := range votersOf(s, id) {
+			if !slices.Contains(voters, m) {
+				t.Errorf("%s was given a shelf that it has no room for", m.Name)
+			}
+		}
+	})
+}
 
 func TestTheStatusSaysWhenALeaveWaitsForRoom(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		const at = "frankfurt-1"
-		id := s.Shelf("osaka-2")
-		for range 5 {
-			overwrite(s, "osaka-2", s.UnusedKey("osaka-2"), filler("x", 200<<10))
-		}
-		voters := votersOf(s, id)
-		for _, m := range s.Machines() {
-			if m.SetMemory(1 << 30); !slices.Contains(voters, m) {
-				m.SetMemory(1 << 20)
-			}
-		}
-		s.Advance(3 * time.Second)
+		id, voters := cramp(s)
 		cramped := func() bool {
 			return slices.ContainsFunc(s.Status(at).Shelves, func(shelf atlas.ShelfStatus) bool { return shelf.ID == id && shelf.NoRoom })
 		}
