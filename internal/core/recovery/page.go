@@ -37,8 +37,10 @@ func (a *answer) page(p *wire.InventoryPage, scale env.Scale) *wire.InventoryPag
 // reading is an answer that the successor is fetching.
 type reading struct {
 	answer
+	keysHeard int           // by a live shelf, as far as it has said
 	askedAt   time.Duration // 0 if the next page has not been asked for
-	inventory *inventory    // once it is all there
+	decoder   *decoder      // once it is all there
+	inventory *inventory    // once it is decoded
 }
 
 // add takes a page. It starts again if the answer has changed, as after a failover.
@@ -52,10 +54,16 @@ func (r *reading) add(p *wire.InventoryPage) {
 	r.data = append(r.data, p.Data...)
 	r.askedAt = 0
 	if len(r.data) == p.Size {
-		r.inventory = &inventory{}
-		if _, err := r.inventory.UnmarshalMsg(r.data); err != nil {
-			panic("recovery: damaged inventory: " + err.Error())
-		}
+		r.decoder = newDecoder(r.data)
 		r.data = nil
+		r.decode()
+	}
+}
+
+func (r *reading) fetched() bool { return r.decoder != nil || r.inventory != nil }
+
+func (r *reading) decode() {
+	if r.inventory = r.decoder.run(); r.inventory != nil {
+		r.decoder = nil
 	}
 }

@@ -38,6 +38,7 @@ type Participant struct {
 	leader *custody.Leader
 	router *locate.Router
 
+	question    *question
 	watch       *watch
 	coordinator *coordinator
 	idleAt      atlas.Version // a version under which the shelf has nothing to recover
@@ -70,6 +71,12 @@ func (p *Participant) Receive(m wire.ShelfMessage) bool {
 func (p *Participant) Tick() {
 	if !p.leader.Open() {
 		return
+	}
+	if p.watch != nil {
+		p.watch.work.run()
+	}
+	if p.question != nil && p.env.Now-p.question.heardAt > watchTime {
+		p.question = nil
 	}
 	p.tickWatch()
 	switch view := p.env.View; {

@@ -15,11 +15,14 @@ func arrow(id object.ShelfID, moves object.Moves) []object.Arrow {
 }
 
 // decideOn makes a plan for a survivor that has the key after five moves, and one live shelf.
-func decideOn(live *inventory, rebuild ...object.BucketID) *shelf.Revival {
+func decideOn(live *inventory, rebuild ...object.BucketID) (first *shelf.Revival) {
 	known := newEvidence()
 	known.addRemains(&remains{Objects: []*object.Object{{Key: key, Value: []byte("1"), Version: 3, Moves: 5}}})
 	known.addInventory(live)
-	return known.decide(plan{successor: 9, epoch: 1, shutOut: object.Dates{Through: 1000}}, map[object.ShelfID]*inventory{2: live}, rebuild)[0]
+	known.decide(plan{successor: 9, epoch: 1, shutOut: object.Dates{Through: 1000}}, map[object.ShelfID]*inventory{2: live}, rebuild,
+		func(parts []*shelf.Revival) { first = parts[0] })
+	known.work.run()
+	return first
 }
 
 func TestAnObjectThatIsNowhereElseIsRevivedAboveAllThatItWas(t *testing.T) {

@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,7 +37,8 @@ type watch struct {
 	// passed has the round in which each of the shelf's passed objects was first noticed.
 	passed map[shelf.Copy]wire.Round
 
-	answer    *answer
+	work      steps
+	answer    *answer         // once the work is done
 	out       []shelf.Through // parcels that must be taken before the answer may leave
 	committed bool
 	owed      *wire.InventoryPage // a page that has been asked for
@@ -50,18 +51,53 @@ func (w *watch) gave(parcel *shelf.Parcel) {
 	w.bucketsMoved = w.bucketsMoved || len(parcel.Buckets) > 0
 }
 
+// question has the keys of a round, while they are still coming.
+type question struct {
+	round   wire.Round
+	heardAt time.Duration
+	keys    map[object.Key]bool
+}
+
 func (p *Participant) onInventoryRequest(m *wire.InventoryRequest) {
 	if m.Round.Epoch != p.env.View.RecoveryEpoch() || !p.fencedAllLost() {
 		return
 	}
-	if p.watch == nil || m.Round.Compare(p.watch.round) > 0 {
-		p.takeInventory(m)
-	}
-	if w := p.watch; m.Round == w.round {
+	if w := p.watch; w != nil && m.Round.Compare(w.round) >= 0 {
 		w.askedAt = p.env.Now
+	}
+	if m.KeepWatching {
+		return
+	}
+	if p.watch == nil || m.Round.Compare(p.watch.round) > 0 {
+		p.hearKeys(m)
+	}
+	if w := p.watch; w != nil && m.Round == w.round {
 		w.owed = &wire.InventoryPage{Successor: m.Successor, Shelf: p.leader.ID(), Round: m.Round, Offset: m.Offset}
 		p.tickWatch()
 	}
+}
+
+// hearKeys takes the inventory once it has all the round's keys, and else asks for the next.
+func (p *Participant) hearKeys(m *wire.InventoryRequest) {
+	if p.question == nil || m.Round.Compare(p.question.round) > 0 {
+		p.question = &question{round: m.Round, keys: map[object.Key]bool{}}
+	}
+	q := p.question
+	if m.Round != q.round {
+		return
+	}
+	q.heardAt = p.env.Now
+	if m.KeysBefore == len(q.keys) {
+		for _, key := range m.Keys {
+			q.keys[key] = true
+		}
+		if m.KeysAfter == 0 {
+			p.question = nil
+			p.takeInventory(m, q.keys)
+			return
+		}
+	}
+	p.router.SendToShelf(&wire.InventoryPage{Successor: m.Successor, Shelf: p.leader.ID(), Round: m.Round, NeedsKeys: true, Offset: len(q.keys)})
 }
 
 func (p *Participant) fencedAllLost() bool {
@@ -70,16 +106,17 @@ func (p *Participant) fencedAllLost() bool {
 
 // takeInventory goes by the draft. The entry that it then waits for proves that the draft
 // was the shelf's true state.
-func (p *Participant) takeInventory(m *wire.InventoryRequest) {
+func (p *Participant) takeInventory(m *wire.InventoryRequest, keys map[object.Key]bool) {
 	state := p.leader.Draft
 	e := &inventory{Buckets: state.BucketIDs(), CreatedBuckets: state.CreatedBuckets, Ahead: state.Ahead}
-	w := &watch{round: m.Round, buckets: e.Buckets, left: map[object.Key]object.Moves{}}
+	w := &watch{round: m.Round, askedAt: p.env.Now, buckets: e.Buckets, left: map[object.Key]object.Moves{}}
 	var left map[object.Key]object.Moves
 	w.passed = p.dropPassed(m.Round)
 	if last := p.watch; last != nil && len(w.passed) == 0 && !last.bucketsMoved && slices.Equal(last.buckets, e.Buckets) {
 		e.Since, left = last.round, last.left
 	}
-	p.listNames(e, m, left)
+	buckets := setOf(m.Buckets)
+	p.listNames(&w.work, e, func(key object.Key) bool { return keys[key] || buckets[key.Bucket()] }, left)
 	for _, lane := range state.LaneIDs() {
 		laneState := state.Lane(lane)
 		e.Newest = max(e.Newest, lane.Peer)
@@ -90,7 +127,8 @@ func (p *Participant) takeInventory(m *wire.InventoryRequest) {
 			e.Remains.unpack(laneState.Outbox)
 		}
 	}
-	w.answer = encode(e)
+	w.work.then(func() { w.answer = encode(e) })
+	w.work.run()
 	p.watch = w
 	p.leader.Gave = w.gave
 	p.leader.OnCommit(custody.NewEntry, func() { w.committed = true })
@@ -117,32 +155,35 @@ func (p *Participant) dropPassed(round wire.Round) map[shelf.Copy]wire.Round {
 	return expected
 }
 
-// listNames lists what the shelf knows of the names in question.
-func (p *Participant) listNames(e *inventory, m *wire.InventoryRequest, left map[object.Key]object.Moves) {
-	state, keys, buckets := p.leader.Draft, setOf(m.Keys), setOf(m.Buckets)
-	asked := func(key object.Key) bool { return keys[key] || buckets[key.Bucket()] }
-	relevant := func(into map[object.Key]object.Place, places iter.Seq2[object.Key, object.Place]) map[object.Key]object.Place {
-		for key, place := range places {
-			if p.env.View.IsLost(place.Shelf) || asked(key) {
-				into[key] = place
-			}
-		}
-		return into
+// listNames queues the listing of what the shelf knows now of the names in question. It works on a copy, since the shelf goes on.
+func (p *Participant) listNames(work *steps, e *inventory, asked func(object.Key) bool, left map[object.Key]object.Moves) {
+	state, view := p.leader.Draft.Draft(), p.env.View
+	hold := func(key object.Key, moves object.Moves) {
+		e.Held = append(e.Held, object.Arrow{Key: key, Place: object.Place{Shelf: state.ID, Moves: moves}})
 	}
-	held, directory := map[object.Key]object.Place{}, map[object.Key]object.Place{}
-	for key, moves := range left {
-		if asked(key) {
-			held[key] = object.Place{Shelf: state.ID, Moves: moves}
+	note := func(into *[]object.Arrow, a object.Arrow) {
+		if view.IsLost(a.Place.Shelf) || asked(a.Key) {
+			*into = append(*into, a)
 		}
 	}
-	for _, key := range state.Objects.Select(asked) {
-		held[key] = object.Place{Shelf: state.ID, Moves: state.Objects.Peek(key).Moves}
-	}
-	for _, bucket := range state.Buckets {
-		relevant(directory, bucket.Directory.All)
-	}
-	e.Held, e.Directory = shelf.Arrows(held), shelf.Arrows(directory)
-	e.Forwards = shelf.Arrows(relevant(map[object.Key]object.Place{}, state.Forwards.All))
+	each(work, slices.Sorted(maps.Keys(left)), func(key object.Key) {
+		if asked(key) && !state.Objects.Has(key) {
+			hold(key, left[key])
+		}
+	})
+	walk := state.Walk()
+	work.until(walk.Done, func() {
+		if key := walk.Next(); asked(key) {
+			hold(key, state.Objects.Peek(key).Moves)
+		}
+	})
+	each(work, e.Buckets, func(id object.BucketID) {
+		for key, place := range state.Buckets[id].Directory.All {
+			note(&e.Directory, object.Arrow{Key: key, Place: place})
+			work.spent++
+		}
+	})
+	work.until(func() bool { return state.Forwards.Len() == 0 }, func() { note(&e.Forwards, state.Forwards.TakeFirst()) })
 }
 
 func (p *Participant) tickWatch() {
@@ -154,7 +195,7 @@ func (p *Participant) tickWatch() {
 		outbox := p.leader.Committed.Lane(out.Lane).Outbox
 		return w.committed && (len(outbox) == 0 || outbox[0].Number > out.Number)
 	})
-	if w.owed != nil && w.committed && len(w.out) == 0 {
+	if w.owed != nil && w.answer != nil && w.committed && len(w.out) == 0 {
 		p.router.SendToShelf(w.answer.page(w.owed, p.env.Scale))
 		w.owed = nil
 	}
