@@ -118,7 +118,7 @@ func (c *Cluster) launch(options Options) (err error) {
 			return err
 		}
 	}
-	if c.Resumed {
+	if !c.plan.Founding {
 		return nil
 	}
 	return c.processes[0].Found(context.Background())
@@ -171,7 +171,21 @@ func (c *Cluster) WaitSettled(ctx context.Context) error {
 	if err := each(ctx, awake, (*Process).WaitReady); err != nil {
 		return err
 	}
+	if err := c.noteFormed(); err != nil {
+		return err
+	}
 	return awake[0].WaitSettled(ctx, len(awake))
+}
+
+// noteFormed must come before the cluster has data, since the first proxy's folder may later be an old copy.
+func (c *Cluster) noteFormed() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.plan.Founding {
+		return nil
+	}
+	c.plan.Founding = false
+	return c.plan.save(c.Site.Dir)
 }
 
 // WaitUp returns once the proxies that are awake have all joined and answer, which

@@ -18,6 +18,8 @@ type plan struct {
 	Proxies int     `json:"proxies"`
 	Bundle  *Bundle `json:"bundle"`
 	Specs   []Spec  `json:"specs"`
+	// Founding is set until the cluster has formed. Until then it has no data, and each start confirms the first proxy's disk.
+	Founding bool `json:"founding,omitempty"`
 }
 
 const planFile = "plan.json"
@@ -50,7 +52,7 @@ func newPlan(options Options, ports *Ports) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{Regions: options.Regions, Proxies: options.Proxies, Bundle: bundle}
+	p := &plan{Regions: options.Regions, Proxies: options.Proxies, Bundle: bundle, Founding: true}
 	for _, region := range regions[:options.Regions] {
 		for range options.Proxies {
 			if _, err := p.add(region.Name, ports); err != nil {

@@ -155,3 +155,12 @@ func TestAProxyThatWasPausedOrCutOffServesNothingStale(t *testing.T) {
 	check(t, c.Heal(within(t), p))
 	expect(t, here, "k", "4")
 }
+
+func TestADevClusterThatIsStoppedWhileItIsFoundedResumes(t *testing.T) {
+	t.Parallel()
+	options := dev.Options{Regions: 3, Proxies: 2, Dir: folder(t), Binary: binary}
+	interrupted, err := dev.Launch(options)
+	check(t, err)
+	interrupted.Stop()
+	start(t, options)
+}
