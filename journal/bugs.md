@@ -206,3 +206,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | fixed |
 | [259](bug-259-waiting-for-a-proxy-that-never-started.md) | After a power cut, a small cluster waited for a proxy that had never started | fixed |
 | [255](bug-255-new-controller-ignores-room.md) | A new leader of the atlas gave replicas to proxies that had no room | fixed |
+| [249](bug-249-dev-interrupted-never-resumes.md) | `fletch dev` never resumed if it was stopped in its first second | fixed |
+| [260](bug-260-replanned-voters-hide-the-survivor.md) | A stranded shelf was given voters that it never had, and its recovery was refused | fixed |
