@@ -20,6 +20,8 @@ So after clocks that were ahead for long enough to be believed (two minutes, for
 **Second fix.** The limit is a minute after the known time *as the atlas has saved it*. A later ID waits until its date is saved where a recovery will look (`custody/dates.go`): in the atlas, by all the shelf's voters, or by all the voters of a shelf that grants it a permit.
 Those are the three sources of a permit, so a shelf that may serve soon has one. Holders report their dates until the atlas has them. They log 5 s ahead, so a steady flow of IDs waits only once.
 At first a grantor's answer counted only if it had all the dates of the last one. After a leader's draft was lost, none did (`TestAPermitKeepsTheDatesThatWereSavedLast`).
+A grantor's dates also ended with its own recovery. If the shelf that ran the ID had still not reported them and was lost next, two ordinary recoveries lost the date.
+Now a successor logs all the dates that it has found, before its plan. So the report that ends the recovery brings them to the atlas (`TestAnIDDoesNotRunAgainThoughTheGrantorThatSavedItsDateWasRecovered`).
 
 **What is open.** A recovery has lost every place where the date was saved. That takes more than an ordinary `fletch recover`:
 - The atlas had not heard of it, in its first second or because the atlas was out of reach. Then all voters of the shelf that saved it were lost, and recovered with `--assume-stopped`. A survivor whose disk is from before the date is as good as lost.

@@ -115,7 +115,7 @@ func (d *doomed) lose(dead []*sim.Machine) {
 		}
 	}
 	if !d.Until(10*time.Minute, func() bool { return !d.Atlas().Shelf(d.shelf).Recovering() }) {
-		d.T.Fatal("the recovery does not end")
+d.T.Fatal("the recovery does not end")
 	}
 }
 
@@ -148,6 +148,49 @@ func TestAnIDFromClocksThatAreAheadWaitsUntilItsDateIsSaved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only a grantor saves the date. It is lost and recovered first, and the shelf that ran the ID never reports the date.
+func TestAnIDDoesNotRunAgainThoughTheGrantorThatSavedItsDateWasRecovered(t *testing.T) {
+	playDoomed(t, func(d *doomed) {
+		const ahead = 10 * time.Minute // more than two recoveries take
+		a := d.Atlas()
+		var grantor atlas.Shelf
+		var dead []*sim.Machine
+		for _, s := range a.Shelves {
+			spare := slices.DeleteFunc(votersOf(d.Stage, s.ID), func(m *sim.Machine) bool {
+				return slices.Contains(d.voters, m) || slices.ContainsFunc(a.Voters, func(id object.ProxyID) bool { return d.MachineOf(id) == m })
+			})
+			if len(spare) >= 3 {
+				grantor, dead = s, spare[:3]
+			}
+		}
+		story.Intercept(d.Stage, func(sent story.Sent[*wire.PermitRequest]) bool {
+			return sent.Message.Ahead != nil && (sent.Message.Shelf != d.shelf || sent.To != d.MachineOf(grantor.Home))
+		})
+		// The reports arrive, or the atlas would replace these shelves. Only a successor's keep their dates.
+		story.Watch(d.Stage, func(sent story.Sent[*atlas.Report]) bool {
+			for i, r := range sent.Message.Shelves {
+				if int(r.ID) <= len(a.Shelves) {
+					sent.Message.Shelves[i].Ahead = nil
+				}
+			}
+			return false
+		})
+		d.keepFromSurvivors()
+		d.setClocks(ahead)
+		d.call = d.Call("count", "add", []object.Key{d.counter}, nil, nil)
+		d.call.ID = object.NewOpID(d.Wall()+object.Millis(ahead.Milliseconds()), 1, 2)
+		d.finish(d.Submit(d.holder, d.call))
+
+		doomedShelf := d.shelf
+		d.shelf = grantor.ID
+		d.lose(dead)
+		d.shelf = doomedShelf
+		d.lose(d.voters[:3])
+		d.Until(ahead, func() bool { return d.Wall() > d.call.ID.Time() })
+		d.mustNotRunAgain()
+	})
 }
 
 // The known time has followed the clocks. A proxy counts on from it, but what it has counted is lost with it.

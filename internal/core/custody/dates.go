@@ -47,7 +47,7 @@ func (l *Leader) logDates(span object.Span) {
 	l.Do(shelf.Change{Ahead: &shelf.Ahead{Span: span, Past: l.env.View.Past}})
 }
 
-// SaveDates logs the dates of a shelf that asks for a permit, and reports whether all voters have them already.
+// SaveDates logs the dates of a shelf that asks for a permit or was lost, and reports whether all voters have them already.
 func (l *Leader) SaveDates(dates object.Dates) bool {
 	if !l.Draft.Ahead.Covers(dates) {
 		l.logDates(object.Span{Last: dates.Through})

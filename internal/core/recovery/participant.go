@@ -79,6 +79,9 @@ func (p *Participant) Tick() {
 	case p.coordinator != nil && p.coordinator.round.Epoch == view.RecoveryEpoch():
 		p.plan = p.coordinator.tick()
 		if p.plan != nil {
+			// A lost shelf may have been the only one to save another's dates. They are logged before
+			// the plan, so the report that ends the recovery also brings them to the atlas.
+			p.leader.SaveDates(p.coordinator.ahead)
 			p.coordinator = nil
 		}
 	case p.idleAt != view.Version:
