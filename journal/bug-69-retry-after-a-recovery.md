@@ -35,14 +35,16 @@ To wait for the atlas alone would stop all writes within a minute of its outage,
 
 **Cost.** After clocks that were ahead, recovered names answer 410 for as much longer, or else when those dates come. The script's recovery takes two minutes longer.
 The atlas gets a version every 30 s for its known time, and not every two minutes. While that time lags by a minute, a busy shelf logs a small change every 5 s, and the atlas gets a version as often. After an outage of the atlas, that lasts up to four times as long as the outage did.
-At 400 proxies a version is about 570 messages of 1.3 kB, and each proxy saves 65 kB.
+At 400 proxies a version is about 570 messages of 1.3 kB, and each proxy saves 65 kB and the setup. The atlas's voters are sent those 65 kB, but not the setup (bug 253).
 Meanwhile the first write to a shelf after a pause of 5 to 10 s may wait, as may an ID that is dated over 30 s ahead. The next write does not. In a simulation of 18 proxies in 6 regions, such a first write took:
 
 | | Before | Now |
 |---|---|---|
 | No fault, or a lost region | 20 to 90 ms | the same |
-| After a power cut of ten minutes, also with a region lost | 20 to 90 ms | 50 to 230 ms |
+| After a power cut of ten minutes, also with one of the six regions lost | 20 to 90 ms | 50 to 230 ms |
 | The atlas without a quorum for over a minute, and voters missing | 20 to 90 ms | 0.12 to 1.2 s |
 
-No write failed there that had not failed before. None of this was measured on real processes.
+No write failed there that had not failed before.
+In three regions, the loss of one leaves no shelf with all its voters, so the date has to go through the atlas. On six real processes without delays, after a power cut of 100 s, such a first write takes 0.15 to 0.21 s instead of 0.01 to 0.03 s.
+Distance adds to that, and so may the controller's pause of up to 0.25 s between plans. It took about 1 s until holders reported a new date at once (`TestANewDateIsReportedAtOnce`). The table is from before that.
 Formats: the change `ahead`, and new fields in snapshots, parcels, inventories, the atlas, reports and permits.

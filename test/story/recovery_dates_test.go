@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
@@ -105,16 +106,21 @@ func (d *doomed) lose(dead []*sim.Machine) {
 			}
 		}
 	}
-	d.Await("the outage", func() bool { return d.Atlas().Shelf(d.shelf).Stranded })
+	d.recoverAfterOutage(d.shelf, len(dead) == len(d.voters))
+}
+
+// recoverAfterOutage recovers a shelf, and all that are stranded with it.
+func (d *doomed) recoverAfterOutage(id object.ShelfID, assumeStopped bool) {
+	d.Await("the outage", func() bool { return d.Atlas().Shelf(id).Stranded })
 	d.Advance(2 * time.Second)
 	for _, shelf := range d.Atlas().Shelves {
 		if shelf.Stranded {
-			if v := d.Command(d.bystander, atlas.Command{Recover: shelf.ID, AssumeStopped: len(dead) == len(d.voters)}); v.Status != object.Succeeded {
+			if v := d.Command(d.bystander, atlas.Command{Recover: shelf.ID, AssumeStopped: assumeStopped}); v.Status != object.Succeeded {
 				d.T.Fatal(v.Detail)
 			}
 		}
 	}
-	if !d.Until(10*time.Minute, func() bool { return !d.Atlas().Shelf(d.shelf).Recovering() }) {
+	if !d.Until(10*time.Minute, func() bool { return !d.Atlas().Shelf(id).Recovering() }) {
 d.T.Fatal("the recovery does not end")
 	}
 }
@@ -183,10 +189,11 @@ func TestAnIDDoesNotRunAgainThoughTheGrantorThatSavedItsDateWasRecovered(t *test
 		d.call.ID = object.NewOpID(d.Wall()+object.Millis(ahead.Milliseconds()), 1, 2)
 		d.finish(d.Submit(d.holder, d.call))
 
-		doomedShelf := d.shelf
-		d.shelf = grantor.ID
-		d.lose(dead)
-		d.shelf = doomedShelf
+		for _, m := range dead {
+			m.Kill()
+		}
+		d.setClocks(0)
+		d.recoverAfterOutage(grantor.ID, false)
 		d.lose(d.voters[:3])
 		d.Until(ahead, func() bool { return d.Wall() > d.call.ID.Time() })
 		d.mustNotRunAgain()
@@ -267,5 +274,26 @@ func TestWritesDoNotWaitForTheirDatesWhileTheAtlasAndAVoterAreMissing(t *testing
 		}
 		d.Advance(20 * time.Second)
 		d.MustPut(d.holder, d.counter, "2") // after a pause it does wait
+	})
+}
+
+// No voters and no grantor can save the date, so the write waits for the atlas, but not for the holder's next routine report.
+func TestANewDateIsReportedAtOnce(t *testing.T) {
+	playDoomed(t, func(d *doomed) {
+		d.keepFromGrantors()
+		d.keepFromSurvivors()
+		d.setClocks(clockError)
+		reports := story.Watch(d.Stage, func(sent story.Sent[*atlas.Report]) bool { return sent.From.Name == d.holder })
+		d.Await("a routine report", reports.Any)
+		reports.Seen = nil
+		call := d.submit()
+		d.Advance(2 * replica.TickEvery)
+		if !reports.Any() {
+			t.Error("the date waits for the next routine report")
+		}
+		d.finish(call)
+		if len(reports.Seen) > 3 {
+			t.Errorf("one date took %d reports", len(reports.Seen))
+		}
 	})
 }
