@@ -208,3 +208,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [255](bug-255-new-controller-ignores-room.md) | A new leader of the atlas gave replicas to proxies that had no room | fixed |
 | [249](bug-249-dev-interrupted-never-resumes.md) | `fletch dev` never resumed if it was stopped in its first second | fixed |
 | [260](bug-260-replanned-voters-hide-the-survivor.md) | A stranded shelf was given voters that it never had, and its recovery was refused | fixed |
+| [253](bug-253-every-version-carried-the-setup.md) | Every version of the atlas sent the whole setup to its voters | fixed |

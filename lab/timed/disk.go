@@ -106,7 +106,7 @@ func (w *writer) add(out *node.Output) {
 	for _, write := range out.Writes {
 		bytes := dataBytes(write.Entries)
 		byteCost := entryByteCost
-		if write.Group == 0 { // an entry is a whole atlas, which is only decoded
+		if write.Group == 0 { // an entry is an abridged atlas, which is only decoded
 			byteCost = restoreByteCost
 		}
 		if len(write.Entries) > 0 {

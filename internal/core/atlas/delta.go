@@ -100,6 +100,20 @@ func (a *Atlas) Apply(d *Delta) *Atlas {
 	return &next
 }
 
+// Abridged returns a stamped atlas without the lists that it shares with the one that it was edited from.
+func (a *Atlas) Abridged() *Atlas {
+	short := *a
+	short.Complete(&Atlas{})
+	return &short
+}
+
+// Complete undoes Abridged. Up to FirstReplicated nothing is left out, since the previous atlas may be of another history.
+func (a *Atlas) Complete(previous *Atlas) {
+	if a.Version > FirstReplicated {
+		a.takeUnchanged(previous, a.Version-1)
+	}
+}
+
 // takeUnchanged replaces the lists that have not changed since a version with those of another atlas.
 func (a *Atlas) takeUnchanged(other *Atlas, since Version) {
 	if a.Changed.Authorities <= since {

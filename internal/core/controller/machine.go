@@ -8,26 +8,42 @@ import (
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
-// Machine is the state of the atlas's Raft group. Each entry is a whole atlas.
+// Machine is the state of the atlas's Raft group. Each entry is the next atlas, abridged:
+// the modules alone may have megabytes, and there is a version at least every pastEvery.
 type Machine struct {
 	Atlas *atlas.Atlas // nil until the first snapshot
-	data  []byte
+	data  []byte       // its encoding
 }
 
 // Apply implements replica.Machine.
 func (m *Machine) Apply(index uint64, data []byte) {
-	if err := m.decode(data); err != nil {
+	next, err := m.After(data)
+	if err != nil {
 		panic(fmt.Sprintf("atlas entry %d: %v", index, err))
 	}
+	m.Atlas = next
+	m.data, _ = next.MarshalMsg(nil)
+}
+
+// After returns the atlas that the next entries of the log lead to, and applies nothing.
+func (m *Machine) After(entries ...[]byte) (*atlas.Atlas, error) {
+	last := m.Atlas
+	for _, data := range entries {
+		next := &atlas.Atlas{}
+		if _, err := next.UnmarshalMsg(data); err != nil {
+			return nil, err
+		}
+		next.Complete(last)
+		last = next
+	}
+	return last, nil
 }
 
 // Restore implements replica.Machine.
-func (m *Machine) Restore(s *replica.Snapshot) error { return m.decode(s.Bytes()) }
-
-func (m *Machine) decode(data []byte) error {
+func (m *Machine) Restore(s *replica.Snapshot) error {
 	m.Atlas = &atlas.Atlas{}
-	m.data = data
-	_, err := m.Atlas.UnmarshalMsg(data)
+	m.data = s.Bytes()
+	_, err := m.Atlas.UnmarshalMsg(m.data)
 	return err
 }
 
