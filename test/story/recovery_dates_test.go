@@ -121,7 +121,7 @@ func (d *doomed) recoverAfterOutage(id object.ShelfID, assumeStopped bool) {
 		}
 	}
 	if !d.Until(10*time.Minute, func() bool { return !d.Atlas().Shelf(id).Recovering() }) {
-d.T.Fatal("the recovery does not end")
+		d.T.Fatal("the recovery does not end")
 	}
 }
 
