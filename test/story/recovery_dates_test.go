@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
@@ -105,16 +106,21 @@ func (d *doomed) lose(dead []*sim.Machine) {
 			}
 		}
 	}
-	d.Await("the outage", func() bool { return d.Atlas().Shelf(d.shelf).Stranded })
+	d.recoverAfterOutage(d.shelf, len(dead) == len(d.voters))
+}
+
+// recoverAfterOutage recovers a shelf, and all that are stranded with it.
+func (d *doomed) recoverAfterOutage(id object.ShelfID, assumeStopped bool) {
+	d.Await("the outage", func() bool { return d.Atlas().Shelf(id).Stranded })
 	d.Advance(2 * time.Second)
 	for _, shelf := range d.Atlas().Shelves {
 		if shelf.Stranded {
-			if v := d.Command(d.bystander, atlas.Command{Recover: shelf.ID, AssumeStopped: len(dead) == len(d.voters)}); v.Status != object.Succeeded {
+			if v := d.Command(d.bystander, atlas.Command{Recover: shelf.ID, AssumeStopped: assumeStopped}); v.Status != object.Succeeded {
 				d.T.Fatal(v.Detail)
 			}
 		}
 	}
-	if !d.Until(10*time.Minute, func() bool { return !d.Atlas().Shelf(d.shelf).Recovering() }) {
+	if !d.Until(10*time.Minute, func() bool { return !d.Atlas().Shelf(id).Recovering() }) {
 		d.T.Fatal("the recovery does not end")
 	}
 }
@@ -148,6 +154,50 @@ func TestAnIDFromClocksThatAreAheadWaitsUntilItsDateIsSaved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only a grantor saves the date. It is lost and recovered first, and the shelf that ran the ID never reports the date.
+func TestAnIDDoesNotRunAgainThoughTheGrantorThatSavedItsDateWasRecovered(t *testing.T) {
+	playDoomed(t, func(d *doomed) {
+		const ahead = 10 * time.Minute // more than two recoveries take
+		a := d.Atlas()
+		var grantor atlas.Shelf
+		var dead []*sim.Machine
+		for _, s := range a.Shelves {
+			spare := slices.DeleteFunc(votersOf(d.Stage, s.ID), func(m *sim.Machine) bool {
+				return slices.Contains(d.voters, m) || slices.ContainsFunc(a.Voters, func(id object.ProxyID) bool { return d.MachineOf(id) == m })
+			})
+			if len(spare) >= 3 {
+				grantor, dead = s, spare[:3]
+			}
+		}
+		story.Intercept(d.Stage, func(sent story.Sent[*wire.PermitRequest]) bool {
+			return sent.Message.Ahead != nil && (sent.Message.Shelf != d.shelf || sent.To != d.MachineOf(grantor.Home))
+		})
+		// The reports arrive, or the atlas would replace these shelves. Only a successor's keep their dates.
+		story.Watch(d.Stage, func(sent story.Sent[*atlas.Report]) bool {
+			for i, r := range sent.Message.Shelves {
+				if int(r.ID) <= len(a.Shelves) {
+					sent.Message.Shelves[i].Ahead = nil
+				}
+			}
+			return false
+		})
+		d.keepFromSurvivors()
+		d.setClocks(ahead)
+		d.call = d.Call("count", "add", []object.Key{d.counter}, nil, nil)
+		d.call.ID = object.NewOpID(d.Wall()+object.Millis(ahead.Milliseconds()), 1, 2)
+		d.finish(d.Submit(d.holder, d.call))
+
+		for _, m := range dead {
+			m.Kill()
+		}
+		d.setClocks(0)
+		d.recoverAfterOutage(grantor.ID, false)
+		d.lose(d.voters[:3])
+		d.Until(ahead, func() bool { return d.Wall() > d.call.ID.Time() })
+		d.mustNotRunAgain()
+	})
 }
 
 // The known time has followed the clocks. A proxy counts on from it, but what it has counted is lost with it.
@@ -224,5 +274,26 @@ func TestWritesDoNotWaitForTheirDatesWhileTheAtlasAndAVoterAreMissing(t *testing
 		}
 		d.Advance(20 * time.Second)
 		d.MustPut(d.holder, d.counter, "2") // after a pause it does wait
+	})
+}
+
+// No voters and no grantor can save the date, so the write waits for the atlas, but not for the holder's next routine report.
+func TestANewDateIsReportedAtOnce(t *testing.T) {
+	playDoomed(t, func(d *doomed) {
+		d.keepFromGrantors()
+		d.keepFromSurvivors()
+		d.setClocks(clockError)
+		reports := story.Watch(d.Stage, func(sent story.Sent[*atlas.Report]) bool { return sent.From.Name == d.holder })
+		d.Await("a routine report", reports.Any)
+		reports.Seen = nil
+		call := d.submit()
+		d.Advance(2 * replica.TickEvery)
+		if !reports.Any() {
+			t.Error("the date waits for the next routine report")
+		}
+		d.finish(call)
+		if len(reports.Seen) > 3 {
+			t.Errorf("one date took %d reports", len(reports.Seen))
+		}
 	})
 }
