@@ -21,8 +21,10 @@ func TestAnInventoryThatIsDecodedInStepsIsTheSame(t *testing.T) {
 		Held: append(arrow(3, 4), arrow(4, 5)...), Directory: arrow(5, 6), Forwards: arrow(6, 7),
 	})
 	d := newDecoder(sent.data)
-	if d.run() != nil || d.run() != nil {
-		t.Fatal("it does not pause after each large object")
+	for range 2 {
+		if d.run() != nil {
+			t.Fatal("it does not pause after each large object")
+		}
 	}
 	if got := d.run(); got == nil || !bytes.Equal(encode(got).data, sent.data) {
 		t.Error("it differs from what was sent")
