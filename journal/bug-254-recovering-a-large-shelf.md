@@ -5,6 +5,7 @@ State: fixed
 Found by: a look for siblings of bug 243
 
 **How it showed.** By reading, and by a measurement: with 1,000,000 lost names, the end of round 0 took the successor 2.5 s and its plan 8.4 s.
+Then on ten real proxies, on three busy cores: with 600,000 lost objects, the successor was deposed every 12 s, and reached term 10 in 90 s. After the fix the same recovery took 145 s, and no term changed.
 
 **Cause.** The successor decoded each inventory, recorded its names, sorted them and made its plan, each in one round of the core. A leader sends no heartbeat meanwhile, and its
 successor starts again from round 0. Each live shelf went over all its names in one round too, and was sent all the lost keys in one message, again for each page of its answer.
