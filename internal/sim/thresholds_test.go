@@ -53,6 +53,9 @@ func TestSharedParcelsCostOnlyTime(t *testing.T) {
 }
 
 func TestSeedsWithLowThresholds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

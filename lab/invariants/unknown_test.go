@@ -74,6 +74,9 @@ func replay(t *testing.T, records []history.Record, patience int) *history.Repor
 }
 
 func TestABadDayPasses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, day := range badDays {
 		t.Run(day.name, func(t *testing.T) {
 			records := day.play(t)

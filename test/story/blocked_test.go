@@ -94,6 +94,9 @@ func TestStuckCheckoutsLeaveTheirCartsShelfFree(t *testing.T) {
 }
 
 func TestOperationsForASilentShelfDoNotBlockAHealthyOnesWindow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	// Frequent writes meet the window just after it has filled. Rare ones find a long queue there.
 	frequent := func(s *story.Stage) { writeBesideStuckCheckouts(s, 50) }
 	rare := func(s *story.Stage) { writeBesideStuckCheckouts(s, 125) }

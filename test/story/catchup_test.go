@@ -124,6 +124,9 @@ func hasToken(m *sim.Machine, name string) bool {
 
 // Two proxies of two regions hear only each other. The revocation comes at once, or as the leader gives up on them.
 func TestNoProxyGoesByAnAtlasFromBeforeAConfirmedRevocation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, unheard := range map[string]time.Duration{"cut off": 0, "unheard, and then cut off": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {

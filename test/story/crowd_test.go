@@ -147,6 +147,9 @@ func TestAnEventStaysWithItsBuyersWhateverBotsSend(t *testing.T) {
 }
 
 func TestAnEventFollowsManyUsersOrOneServiceToken(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, caller := range []string{"users", "a service token"} {
 		t.Run(caller, func(t *testing.T) {
 			onSevenRegions(t, func(s *story.Stage) {

@@ -56,6 +56,9 @@ func expectNeverStale(s *story.Stage, at string, key object.Key, d time.Duration
 // One region is restored from copies, and another returns on its own disks after it has been replaced. For ten seconds the two hear
 // only each other. Only two disks of the shelf are old, and three sure voters have the write and serve on.
 func TestARestoredRegionDoesNotReviveFormerVoters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, cut := range map[string]bool{"cut off with them": true, "with no cut": false} {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {

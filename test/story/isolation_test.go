@@ -112,6 +112,9 @@ func TestAWriteThatWasWarnedOfAStrandedShelfIsRefusedNextTime(t *testing.T) {
 // docs/recovery.md: beside its objects, a stranded shelf stops only "new names in the buckets that it keeps, and listings".
 // Here it is the shelf of the proxy that is asked. That proxy runs, is ready, and reaches every other.
 func TestAProxyWhoseOwnShelfIsStrandedStillWritesElsewhere(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for placement, settings := range map[string][]story.Setting{"adaptive": nil, "pull": {story.Pull}} {
 		for _, region := range []string{"osaka", "tokyo", "seoul", "frankfurt", "virginia"} {
 			for n := range 3 {

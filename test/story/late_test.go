@@ -13,6 +13,9 @@ import (
 // Nor need it refuse at all, since the atlas's time has run on through the pause.
 // With a right clock of its own it would doubt those messages, and not need that.
 func TestOldMessagesDoNotMakeAFreshIDInvalid(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, wrongBy := range map[string]time.Duration{"a right clock": 0, "a slow clock": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {

@@ -411,6 +411,9 @@ func TestThereIsNoBackupWhileAShelfIsStranded(t *testing.T) {
 }
 
 func TestTwoBackupsRunAtOnceAndAbandonedOnesEnd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
 		first := s.StartBackup(0)

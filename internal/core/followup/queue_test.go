@@ -13,6 +13,9 @@ import (
 
 // Both calls are of one procedure, as are the timers of all holds in a shop.
 func TestCallsForAnOverloadedObjectHoldUpNoCallForAnother(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for name, trouble := range map[string]func(stage){
 		"a full holder":              func(s stage) { s.reportFull("osaka-2", longestWait) },
 		"a shelf that cannot commit": func(s stage) { s.Stall("virginia-2") },

@@ -146,6 +146,9 @@ func TestADeployOutlivesAPowerCutRightAfterItsAnswer(t *testing.T) {
 
 // A client's attempts reach different proxies, and share only an ID and its date.
 func TestAnotherAttemptAtACommandChangesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	const hour = object.Millis(3_600_000)
 	for name, test := range map[string]struct {
 		ahead, othersAhead object.Millis

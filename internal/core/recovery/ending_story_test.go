@@ -61,6 +61,9 @@ func TestARecoveryInTwoRegionsEndsOrIsRefused(t *testing.T) {
 // docs/recovery.md: "The rest of the cluster works on meanwhile. The objects can be read after about 20 seconds."
 // All five voters are gone. Carts on healthy shelves, whose buckets were on the lost one, go on moving, five a second.
 func TestARecoveryWithoutASurvivorEndsWhileOtherObjectsMove(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	for _, every := range []time.Duration{time.Hour, 200 * time.Millisecond} {
 		t.Run(fmt.Sprint("a move every ", every), func(t *testing.T) {
 			t.Parallel()

@@ -103,6 +103,9 @@ func revertVoters(t *testing.T, loseRegion bool) {
 
 // The same with no filter on kinds of message: only whole links are cut, as the simulator's `cut` does.
 func TestAVoterDoesNotEraseItsReplicaUnderPlainCuts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	s := story.Sized(t, 5, 5)
 	var home, second, hub *sim.Machine
 	for _, region := range []string{"frankfurt", "virginia"} {

@@ -32,6 +32,9 @@ func TestEveryPlacementKeepsTheRule(t *testing.T) {
 
 // Whatever the placement, a shelf loses k voters with a hypergeometric chance.
 func TestTheMeanIsWhatArithmeticSays(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	choose := func(n, k int) float64 {
 		ways, _ := new(big.Int).Binomial(int64(n), int64(k)).Float64()
 		return ways

@@ -18,6 +18,9 @@ import (
 // Under pull, 40 proxies write three shared objects that start in three regions:
 // half of the operations need one of them, and half need all. Times are simulated.
 func TestPulledObjectsTourTogetherAndStopWhenNobodyWaits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	const seconds, rate = 12, 400
 	c := pulling(t, 10, 4)
 	machines := c.Machines()
@@ -56,6 +59,9 @@ func TestPulledObjectsTourTogetherAndStopWhenNobodyWaits(t *testing.T) {
 
 // Every proxy asks for one object, and gives up long before a lap could end.
 func TestATourSkipsShelvesThatHaveGivenUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	c := pulling(t, 30, 5)
 	for _, at := range c.Machines() {
 		at.SetDiskDelay(30 * time.Millisecond)
@@ -72,6 +78,9 @@ func TestATourSkipsShelvesThatHaveGivenUp(t *testing.T) {
 // A rush on one object leaves a backlog at every proxy. Each operation has a first key
 // of its own, and its client turns to another proxy every second.
 func TestStarvingOperationsMeetWhereTheyShareAnObject(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	c := pulling(t, 30, 5)
 	machines, began, left := c.Machines(), c.Now(), 0
 	var try func(op *object.Operation, n int)
