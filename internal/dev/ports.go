@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -29,7 +30,7 @@ func (p *Ports) Take() (int, error) {
 	for range highestPort - lowestPort {
 		port := p.next
 		p.next++
-		if p.next >= highestPort {
+		if p.next == highestPort || p.next > math.MaxUint16 {
 			p.next = lowestPort
 		}
 		if p.reserve(port) == nil {
