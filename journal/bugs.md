@@ -211,3 +211,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [260](bug-260-replanned-voters-hide-the-survivor.md) | A stranded shelf was given voters that it never had, and its recovery was refused | fixed |
 | [253](bug-253-every-version-carried-the-setup.md) | Every version of the atlas sent the whole setup to its voters | fixed |
 | [265](bug-265-dev-ignores-a-high-port.md) | `fletch dev --port` went on from 10000 after a high first port | fixed |
+| [266](bug-266-a-second-watch-hides-a-move.md) | A recovery could take a live object for lost | fixed |

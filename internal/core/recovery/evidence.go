@@ -20,8 +20,8 @@ type remains struct {
 type inventory struct {
 	Remains remains
 	Ahead   object.Dates // as in shelf.State
-	// Term and Index, from a survivor, are those of its log's last entry. The rest is
-	// from a live shelf.
+	// Term and Index, from a survivor, are those of its log's last entry. From a live shelf, they are
+	// its term and a count of the inventories taken in it. The rest is from a live shelf.
 	Term, Index uint64
 
 	// Since is the round of the shelf's previous request. It is set only if the shelf has watched

@@ -40,6 +40,7 @@ type Participant struct {
 
 	question    *question
 	watch       *watch
+	inventories uint64 // how many have been taken
 	coordinator *coordinator
 	idleAt      atlas.Version // a version under which the shelf has nothing to recover
 	// plan has the parts that are still to be proposed, one at each tick.

@@ -108,7 +108,8 @@ func (p *Participant) fencedAllLost() bool {
 // was the shelf's true state.
 func (p *Participant) takeInventory(m *wire.InventoryRequest, keys map[object.Key]bool) {
 	state := p.leader.Draft
-	e := &inventory{Buckets: state.BucketIDs(), CreatedBuckets: state.CreatedBuckets, Ahead: state.Ahead}
+	p.inventories++
+	e := &inventory{Term: p.leader.Term, Index: p.inventories, Buckets: state.BucketIDs(), CreatedBuckets: state.CreatedBuckets, Ahead: state.Ahead}
 	w := &watch{round: m.Round, askedAt: p.env.Now, buckets: e.Buckets, left: map[object.Key]object.Moves{}}
 	var left map[object.Key]object.Moves
 	w.passed = p.dropPassed(m.Round)
