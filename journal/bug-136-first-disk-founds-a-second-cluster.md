@@ -30,7 +30,7 @@ A mark in memory would stop only the rollback in place. A shorter time, or a joi
 **Tests.** `TestASnapshotOfTheRunningMachineFoundsNoSecondCluster`, which brings the very files of `init` back, `TestADiskFromBeforeTheFirstStartFoundsNoSecondCluster` and `TestACopyOfANewFolderAdmitsOthersOnceItsDiskIsConfirmed`, all on real processes.
 And `TestTheFolderThatWasJustMadeTakesNoCommandUntilItIsConfirmed`.
 
-**Cost.** Every new cluster takes one more command, and a script that has only `init` and `serve` waits until it is added. Kubernetes and `audit/machine.sh` had it already. `init --json` also prints `name`.
+**Cost.** Every new cluster takes one more command, and a script that has only `init` and `serve` waits until it is added. The instructions for Kubernetes and for `audit/machine.sh` had it already. `init --json` also prints `name`.
 
 **What this assumes.** That the operator's word is true, and that no running proxy is cloned with its memory. A clone of a first proxy that has been confirmed, and is still alone, is that very run, and would found a cluster as well.
 No proxy can notice that: the clone of a sure voter also forgets its votes.

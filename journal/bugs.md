@@ -178,7 +178,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [223](bug-223-status-prints-commands-that-are-refused.md) | After a power cut without one of three regions, every command that `fletch status` printed was refused | fixed |
 | [224](bug-224-one-clock-step-stops-calls.md) | One clock that steps ahead stops the calls of a shelf with a bare quorum | **open** |
 | [226](bug-226-late-recovery-of-the-atlas.md) | A late `recover-atlas` still acted on a later outage | fixed |
-| [227](bug-227-a-seed-does-not-settle.md) | A simulated cluster does not settle | **open** |
+| [227](bug-227-a-seed-does-not-settle.md) | After a freeze, a region's shelves were led from abroad for minutes | fixed |
 | [228](bug-228-late-recovery-of-a-shelf-that-served.md) | A late `recover` gave up a shelf that had served meanwhile | fixed |
 | [229](bug-229-confirmation-for-another-outage.md) | A confirmation of `recover` that was typed late held for another outage | fixed |
 | [230](bug-230-recovery-of-the-atlas-outlasts-a-pause.md) | A `recover-atlas` whose proxy stood still acted on a later outage | fixed |
@@ -186,7 +186,6 @@ and the README describes [those that are open](../README.md#known-issues).
 | [232](bug-232-since-from-a-proxy-just-cut-off.md) | A proxy that had just been cut off still had removals refused | fixed |
 | [234](bug-234-restore-overfills-the-setup.md) | A restore that overlapped a deploy could leave a setup too large for a backup | fixed |
 | [235](bug-235-waiting-founder-raises-no-alert.md) | A first proxy that waited for `confirm-disk` raised no alert | fixed |
-| [227](bug-227-a-seed-does-not-settle.md) | After a freeze, a region's shelves were led from abroad for minutes | fixed |
 | [233](bug-233-a-late-report-passes-for-life.md) | A report that was still on its way passed for a sign of life | fixed |
 | [236](bug-236-reads-of-far-names-fill-memory.md) | Reads of another region's unused names filled memory | fixed |
 | [237](bug-237-region-never-starts.md) | A region was "still starting" for ever | fixed |

@@ -118,3 +118,33 @@ Again by somebody who wrote none of it, and only by reading.
 | Under the race detector each story has its own process, with the 20 minutes that a sixth of them had. One sixth had got several of the heaviest, and run out of time | As strict in what it checks, **but not in time.** It is accepted since that limit is a watchdog, and no claim about the product. Every story runs, with the same seed and simulated deadlines, and a failure or a race fails the target. A race between two stories on a package's variable no longer shows |
 | Under the race detector a package had 30 minutes for 20 | A looser limit, so it was put back. `internal/sim` takes 16 |
 | `TestOldMessagesDoNotMakeAFreshIDInvalid` has a second case | Stricter. The first is the old test |
+
+## An eighth check, from 5306b822 to b86bac17
+Again by somebody who wrote none of it: by reading, and by running five of the old tests against the new code. **One test lost a workload that was not wrong, and one breakage is coarser.**
+
+| Change | Verdict |
+|---|---|
+| `TestARushIsRationedAndWhatIsRefusedDoesNotRun` has a heavier rush, and demands 50 refusals for one | Stricter in its demand, and its breakage is caught. **But its workload was replaced**, and nothing now runs a rush close to what the holder takes. The old one passes at b86bac17, with 68 refusals. It should come back as a second case |
+| The breakage "a hub vouches for its copy by itself" adds a minute for a second | **Coarser.** With a second it survives `TestAHubPassesOnTheAgeOfItsCopy`. `TestAFastClockUpstreamMakesNoCopyLookNewer` still catches that, and should be named for it |
+| `TestPongsForAnEarlierRunDoNotVouchForAnAtlas` holds back this run's pings, and gives the old pongs a recent stamp | Justified, and stricter. The old test fails even if no old pong is delivered. The breakage is caught |
+| `TestARestoredCallForZeroSecondsLaterRunsWhileOneProxyIsThreeQuartersFull` calls 20 ms earlier | Justified: with the old timing the backup has no pending call, and with the new one it has. The demand is the same |
+| `TestWhoHasSeenACallsEffectSeesItsMakers` deafens the holder once the maker has run | Justified: the old story no longer reaches its race, and says so. The demand is the same, and the breakage is caught |
+| `TestARestoreFinishesThoughARegionsOnlyProxyDiedBeforeItHadAShelf` has another precondition | Justified: a settled region without buckets was [bug 237](bug-237-region-never-starts.md). Faults and demands are the same |
+| `TestOnlyTheFolderThatWasJustMadeHasAFirstStart` and its breakage are gone | Justified: that any folder founded unasked was [bug 136](bug-136-first-disk-founds-a-second-cluster.md). Their successors demand more. Tests and rigs that found a cluster now confirm its first disk, once |
+| The tests of bugs 3 (three old disks and a token), 69, 136, 160, 224 and 227 | Stricter: they were expected to fail, and must pass with the same steps and bounds. The expected failures of bugs 69 and 224 are new cases. The seed of bug 227 is another run by now, so the proof of that fix is its two new tests |
+| The simulator's checks after a freeze | Stricter. They allow `ctx.now` no lag, and a watch only the freezes of its own proxy |
+| Eleven breakages name other tests | They break the same lines, and each is caught. The earlier tests still run. Four had been seen to let their breakage survive, among them `TestBackupsUnderEachKindOfFault`. Most of the new ones are unit tests, which show that a rule is there, but not that a cluster needs it |
+| Other changed breakages | They follow their lines. "A restore leaves a setup that no restore takes" must now break two checks, and a new one breaks the atlas's alone. That of the dates that a shelf logs gave way to seven |
+| 25 more tests skip under `-short` | As strict in CI, which never passes that flag. `make test` alone shows less |
+| `make promises` stops after 19.5 minutes for 14.5 | Accepted: that is a watchdog for the whole run, which has more scenarios. No scenario's limit changed. In `setup-churn`, one theft in eight is now a `confirm-disk` in place of a write |
+| `obey`, the API's fake, the helper's test, the samples of round trips | Stricter or the same. The helper's task now ends, and the samples are a second apart, since those that overlap no longer count |
+| Other changed tests, and the golden files | They add cases, or follow a changed signature or format |
+
+No row of `audit/PROMISES.md` was weakened or dropped, and `SECURITY.md` is unchanged. The other documents promise less in four places:
+
+| Promise | Verdict |
+|---|---|
+| After a power cut without one of the atlas's voters, all shelves wait for an operator, and not only that voter's | **Less available.** It is the recorded cost of ending a wrong answer ([bug 3](bug-03-outdated-voters.md)), and widens [bug 33](bug-33-restart-after-a-lost-region.md) |
+| In a bare quorum with too few referees, any voter's fast clock stops the calls that use the time, and not only the holder's | **Less available** there, and more so elsewhere. It is the recorded cost of ending a wrong answer ([bug 160](bug-160-ctx-now-after-a-freeze.md)), and part of [bug 224](bug-224-one-clock-step-stops-calls.md) |
+| Where referees decide, `ctx.now` assumes that most of the cluster's clocks are not slow | **A new assumption.** If the fast clock was the holder's, such a call used to wait |
+| The bound on old disks holds for the atlas too, and no running proxy may be cloned with its memory | Newly said, and needed before too. Neither stands in for a fix |
