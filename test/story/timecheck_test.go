@@ -207,3 +207,51 @@ func TestTheStatusNamesAShelfThatCannotTellTheTime(t *testing.T) {
 		t.Error("it still says so once the clock is corrected")
 	}
 }
+
+// A minority of a bare quorum's voters miss a freeze, and so do some referees. Calls must wait until those clocks are corrected.
+func TestRefereesThatMissedAFreezeDoNotConfirmTheirOwnTime(t *testing.T) {
+	for name, prepare := range map[string]func(t *testing.T) (s *story.Stage, frozen []*sim.Machine){
+		"one of the two that were not removed": func(t *testing.T) (*story.Stage, []*sim.Machine) {
+			s := story.Sized(t, 3, 1)
+			s.Machine("seoul-1").Kill()
+			s.Advance(6 * time.Second)
+			if v := s.Command("osaka-1", atlas.Command{Remove: "seoul-1", Force: true}); v.Status != object.Succeeded {
+				t.Fatal(v.Detail)
+			}
+			return s, s.In("osaka")
+		},
+		"half, in two regions": func(t *testing.T) (*story.Stage, []*sim.Machine) {
+			s := story.Sized(t, 3, 2)
+			voters := votersOf(s, s.Shelf("osaka-1"))
+			frozen := slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return m.Region != "osaka" && slices.Contains(voters, m) })
+			silent := slices.DeleteFunc(voters, func(m *sim.Machine) bool { return m.Region == "osaka" })[1:]
+			group := replica.GroupID(s.Shelf("osaka-1"))
+			story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+				return l.Message.Group == group && slices.Contains(silent, l.From)
+			})
+			return s, frozen
+		},
+		"most, in one region": func(t *testing.T) (*story.Stage, []*sim.Machine) {
+			s := story.Sized(t, 3, 1)
+			s.Add("osaka")
+			s.Add("osaka")
+			s.Advance(10 * time.Second)
+			s.Machine("seoul-1").Kill()
+			return s, s.In("osaka")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, frozen := prepare(t)
+			s.Advance(3 * time.Second)
+			s.Deploy("osaka-1", "clock", clockSource)
+			key := s.Create("osaka-1")
+			for _, m := range frozen {
+				s.After(10*time.Second, m.FreezeAllClocks())
+				s.After(25*time.Second, func() { m.SetWallError(0) })
+			}
+			s.Advance(15 * time.Second)
+			expectTimeTold(s, "osaka-1", key)
+		})
+	}
+}

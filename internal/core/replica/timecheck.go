@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -12,9 +13,9 @@ import (
 // As for reads, the order of stamps shows which answers are new enough (confirm.go).
 //
 // If one of those clocks is far ahead, it is either wrong or the only one that has seen a freeze. The other
-// voters settle that. While they are silent, the leader asks all proxies of the cluster, as referees: of any half
-// of those, too, one is taken to be right. Referees only say how late it can be. They never move the time
-// ahead, so wrong ones cannot make a call early.
+// voters settle that. While they are silent, the leader asks all proxies of the cluster, as referees: of any
+// majority of those, too, one is taken to be right, unless all are in the leader's region, which may have been frozen
+// with it. Referees only say how late it can be. They never move the time ahead, so wrong ones cannot make a call early.
 
 // timeCheck is a leader's state for all that.
 type timeCheck struct {
@@ -53,20 +54,23 @@ func (g *Group) WallSince(stamp time.Duration) (wall object.Millis, checked bool
 	return wall, known && (possible[len(possible)-1] <= limit || g.confirmedByReferees(limit, stamp))
 }
 
-// confirmedByReferees reports whether half of all proxies have answered since a stamp with clocks that are no later than a limit.
+// confirmedByReferees reports whether most proxies, and not only those of this region, have answered since a stamp
+// with clocks that are no later than a limit.
 func (g *Group) confirmedByReferees(limit Epoch, stamp time.Duration) bool {
 	referees := g.lead.timeCheck.referees
 	if len(referees) == 0 {
 		return false
 	}
-	all := g.host.Proxies()
-	return 2*count(all, func(id object.ProxyID) bool {
+	confirms := func(id object.ProxyID) bool {
 		if id == g.host.Self {
 			return EpochOf(g.host.Wall, g.host.Now) <= limit
 		}
 		w := referees[id]
 		return w != nil && g.usable(w, stamp) && w.clock.epoch <= limit
-	}) >= len(all)
+	}
+	all := g.host.Proxies()
+	fromAfar := slices.ContainsFunc(all, func(id object.ProxyID) bool { return !g.host.Near(id) && confirms(id) })
+	return fromAfar && 2*count(all, confirms) > len(all)
 }
 
 // askReferees runs at each heartbeat. It sends nothing while the voters that answer settle the time.
