@@ -255,3 +255,41 @@ func TestRefereesThatMissedAFreezeDoNotConfirmTheirOwnTime(t *testing.T) {
 		})
 	}
 }
+
+func TestCallsThatWaitForTheTimeKeepNoObjectFromOtherWrites(t *testing.T) {
+	for name, placement := range map[string]atlas.Placement{"adaptive": atlas.DefaultSettings().Placement, "pull": atlas.Pull} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			settings := atlas.DefaultSettings()
+			settings.Placement = placement
+			c, err := sim.Start(sim.Options{Regions: 3, Proxies: 1, Settings: settings})
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := &story.Stage{Cluster: c, T: t}
+			s.Deploy("osaka-1", "clock", clockSource)
+			a, b := s.Create("osaka-1"), s.Create("tokyo-1")
+			s.Machine("seoul-1").Kill()
+			s.Advance(2 * time.Second)
+			s.Machine("osaka-1").SetWallError(10 * time.Second)
+			s.Advance(4 * time.Second)
+			calls := []*story.Pending{
+				s.Submit("osaka-1", s.Call("clock", "note", []object.Key{a}, nil, nil)),
+				s.Submit("tokyo-1", s.Call("clock", "note", []object.Key{b}, nil, nil)),
+			}
+			s.Advance(500 * time.Millisecond)
+			for _, at := range []string{"tokyo-1", "osaka-1"} {
+				write := s.Submit(at, s.Write(map[object.Key]string{a: "1", b: "1"}))
+				if s.Advance(time.Second); !write.Answered {
+					t.Fatalf("a write through %s waits", at)
+				}
+				s.Succeeded(write.Answer)
+			}
+			if calls[0].Answered || calls[1].Answered {
+				t.Fatal("the story needs calls that wait")
+			}
+			s.Machine("osaka-1").SetWallError(0)
+			s.Finish(calls...)
+		})
+	}
+}

@@ -25,6 +25,7 @@ func (x *runner) attemptFollowUp(r *wire.OpRequest, w *Waiter, complete bool) (e
 	case f == nil || f.Progress.Failed:
 		x.sendBack(r, object.ConditionFailed)
 	case !known:
+		r.NeedsTime = r.NeedsTime || x.Leader.Timeless() // so that it steps aside
 		return false
 	case wall < f.Due()-clockSlack:
 		x.sendBack(r, object.Unavailable)

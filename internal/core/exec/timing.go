@@ -14,6 +14,8 @@ import (
 //
 // Most calls use neither the time nor anything else that their shelf tells them. So one that has its objects
 // before that answer is tried without: see object.Untold. Only if that stops it does it wait, to be run again.
+//
+// While the shelf cannot tell the time at all, such a call cannot finish, and so must keep no object from others.
 
 // timing is the waiters that have asked for the time. It may also have some that have since been dismissed.
 type timing struct {
@@ -52,6 +54,15 @@ func (x *runner) timeFor(w *Waiter) (wall object.Millis, checked bool) {
 	}
 	x.askTime(w)
 	return x.Leader.WallSince(w.timeStamp)
+}
+
+// stepAsideIfTimeless keeps a waiter out of the queues for as long as it needs a time that the shelf cannot tell.
+func (x *Executor) stepAsideIfTimeless(w *Waiter) {
+	if w.Request.NeedsTime && x.shelf.Leader.Timeless() {
+		x.queues.setAside(w)
+	} else if w.aside && x.queues.has(w) {
+		x.queues.enter(w)
+	}
 }
 
 // runTimed runs the calls that have waited for nothing but the time, in the order of their arrival.
