@@ -205,6 +205,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | fixed |
 | [256](bug-256-half-the-referees-confirm-a-frozen-time.md) | Half of the proxies could confirm their own frozen time | fixed |
 | [257](bug-257-calls-that-wait-for-the-time-block-other-writes.md) | Calls that waited for the time kept their objects from other writes | fixed |
+| [258](bug-258-costly-calls-that-use-the-time-last-starve.md) | Under a backlog, costly calls that used the time last all but stopped finishing | fixed |
 | [259](bug-259-waiting-for-a-proxy-that-never-started.md) | After a power cut, a small cluster waited for a proxy that had never started | fixed |
 | [255](bug-255-new-controller-ignores-room.md) | A new leader of the atlas gave replicas to proxies that had no room | fixed |
 | [249](bug-249-dev-interrupted-never-resumes.md) | `fletch dev` never resumed if it was stopped in its first second | fixed |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -151,7 +152,7 @@ func TestACallThatDoesNotUseTheTimeDoesNotWaitForIt(t *testing.T) {
 	})
 }
 
-// Each must wait for its turn to find that it needs the time, and again to use it.
+// Each must wait for its turn, and then for the time.
 func TestCostlyCallsThatUseTheTimeLastAllFinish(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		s.Deploy("osaka-1", "clock", clockSource)
@@ -291,5 +292,56 @@ func TestCallsThatWaitForTheTimeKeepNoObjectFromOtherWrites(t *testing.T) {
 			s.Machine("osaka-1").SetWallError(0)
 			s.Finish(calls...)
 		})
+	}
+}
+
+// The queue of costly calls is longer than their timeout, so each has its turn at its last moment.
+func TestCostlyCallsThatUseTheTimeLastFinishUnderABacklog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a thousand costly calls")
+	}
+	t.Parallel()
+	finished := func(function string) (n int) {
+		s := story.Sized(t, 3, 1)
+		s.Deploy("osaka-1", "costly", `
+def timed(objects, args, ctx):
+    plain(objects, args)
+    return ctx.now
+
+def plain(objects, args):
+    for _ in range(20000):
+        pass
+    objects[0].value += 1
+`)
+		key := s.Create("osaka-1")
+		for range 600 {
+			s.Machine("osaka-1").Submit(s.Call("costly", function, []object.Key{key}, nil, nil), 300*time.Millisecond, func(node.Answer) {})
+			s.Advance(3 * time.Millisecond)
+		}
+		s.Advance(2 * time.Second)
+		n, _ = strconv.Atoi(string(s.Succeeded(s.Get("osaka-1", key)).Outcome.Got[0].JSON))
+		return n
+	}
+	plain, timed := finished("plain"), finished("timed")
+	if plain == 0 || plain > 500 {
+		t.Fatalf("the story needs a backlog, but %d calls without a ctx have run", plain)
+	}
+	if timed < plain*9/10 {
+		t.Errorf("%d calls that use the time have run, against %d that do not", timed, plain)
+	}
+}
+
+// It waits for the check before it spends its turn, but not for one that cannot come.
+func TestACostlyCallThatDoesNotUseTheTimeRunsWithoutIt(t *testing.T) {
+	t.Parallel()
+	s, key := timelessShelf(t)
+	s.Deploy("osaka-1", "costly", "def run(objects, args, ctx):\n    for _ in range(20000):\n        pass\n    objects[0].value = ctx.id\n")
+	var calls []*story.Pending
+	for range 20 {
+		calls = append(calls, s.Submit("osaka-1", s.Call("costly", "run", []object.Key{key}, nil, nil)))
+	}
+	s.Finish(calls...)
+	if s.Machine("osaka-1").Core().Stats().Deferred == 0 {
+		t.Error("the story needs calls that wait for their turn")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // A call is told only a time that the shelf's voters have checked since it arrived: see
@@ -14,8 +15,13 @@ import (
 //
 // Most calls use neither the time nor anything else that their shelf tells them. So one that has its objects
 // before that answer is tried without: see object.Untold. Only if that stops it does it wait, to be run again.
+// But a costly call whose turn has come waits first, since it would spend that turn on a run that may be thrown away.
 //
 // While the shelf cannot tell the time at all, such a call cannot finish, and so must keep no object from others.
+
+// turnLife is how long a costly call whose turn has come may wait for the time, though its origin has given up.
+// Under a backlog every turn comes at the last moment, and the client's retry is answered from the receipt.
+const turnLife = time.Second
 
 // timing is the waiters that have asked for the time. It may also have some that have since been dismissed.
 type timing struct {
@@ -36,6 +42,17 @@ func (x *runner) takesContext(w *Waiter) bool {
 	}
 	module := x.Node.Module(op.Call.Module, w.Request.Module)
 	return module != nil && module.TakesContext(op.Call.Function)
+}
+
+// awaitsTime reports whether a call that takes a ctx is not to be tried without the time.
+func (x *runner) awaitsTime(r *wire.OpRequest) bool {
+	return r.NeedsTime || r.Prepaid > 0 && !x.Leader.Timeless()
+}
+
+// expired reports whether a waiter is to be dropped.
+func (w *Waiter) expired(now time.Duration) bool {
+	keepsTurn := w.timing && w.Request.Prepaid > 0 && now-w.Since < turnLife
+	return now > w.Until && !keepsTurn
 }
 
 // askTime does nothing if a waiter has asked before.
@@ -82,7 +99,7 @@ func (x *Executor) runTimed() {
 	for _, call := range t.due {
 		w, r := call.Waiter, call.Request
 		switch {
-		case !x.queues.has(w) || !r.NeedsTime:
+		case !x.queues.has(w) || !x.runner.awaitsTime(r):
 			w.timing = false
 		case !x.scheduler.HasRoomFor(r.Op.Caller):
 			left = append(left, call)
