@@ -184,24 +184,25 @@ and the README describes [those that are open](../README.md#known-issues).
 | [230](bug-230-recovery-of-the-atlas-outlasts-a-pause.md) | A `recover-atlas` whose proxy stood still acted on a later outage | fixed |
 | [231](bug-231-removal-denies-what-it-removed.md) | A removal said that there was no such name, and had removed it | fixed |
 | [232](bug-232-since-from-a-proxy-just-cut-off.md) | A proxy that had just been cut off still had removals refused | fixed |
+| [233](bug-233-a-late-report-passes-for-life.md) | A report that was still on its way passed for a sign of life | fixed |
 | [234](bug-234-restore-overfills-the-setup.md) | A restore that overlapped a deploy could leave a setup too large for a backup | fixed |
 | [235](bug-235-waiting-founder-raises-no-alert.md) | A first proxy that waited for `confirm-disk` raised no alert | fixed |
-| [233](bug-233-a-late-report-passes-for-life.md) | A report that was still on its way passed for a sign of life | fixed |
 | [236](bug-236-reads-of-far-names-fill-memory.md) | Reads of another region's unused names filled memory | fixed |
 | [237](bug-237-region-never-starts.md) | A region was "still starting" for ever | fixed |
 | [238](bug-238-slow-watch-never-gets-its-last-keys.md) | Over a slow link, a watch never got its last keys | fixed |
 | [239](bug-239-list-flag-cut-at-a-newline.md) | The command line dropped all after the first newline of a list | fixed |
 | [240](bug-240-repeat-refused-by-a-full-setup.md) | Once the setup was full, the repeat of a command that had succeeded got 400 | fixed |
 | [241](bug-241-endless-timeout.md) | An endless timeout ended an operation at once | fixed |
+| [242](bug-242-recover-atlas-dead-end.md) | With two survivors the atlas could not be recovered, and the cluster stopped for good | fixed |
 | [243](bug-243-large-shelf-never-keeps-a-leader.md) | A shelf with 2 million objects never kept a leader | fixed |
 | [244](bug-244-many-keys-keep-a-withdrawn-one.md) | An issuer with over 32 keys kept its withdrawn keys valid | fixed |
 | [245](bug-245-checkout-of-nan-seats.md) | TypeScript's checkout of `NaN` seats bought what the cart held | fixed |
 | [246](bug-246-getters-were-not-sent.md) | TypeScript dropped a txn's `if` that was a getter of a class | fixed |
 | [247](bug-247-content-range-ignored.md) | A write ignored `Content-Range` | fixed |
 | [248](bug-248-a-relay-withholds-states.md) | A relay withheld new states from a subscriber that had just come back | fixed |
+| [249](bug-249-dev-interrupted-never-resumes.md) | `fletch dev` never resumed if it was stopped in its first second | fixed |
 | [250](bug-250-majority-in-a-lost-region.md) | A lost region could be planned most of a group's voters | fixed |
 | [251](bug-251-leave-waits-for-room-in-silence.md) | A leave waited for room, and the status did not say so | fixed |
-| [242](bug-242-recover-atlas-dead-end.md) | With two survivors the atlas could not be recovered, and the cluster stopped for good | fixed |
 | [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | fixed |
 | [256](bug-256-half-the-referees-confirm-a-frozen-time.md) | Half of the proxies could confirm their own frozen time | fixed |
 | [257](bug-257-calls-that-wait-for-the-time-block-other-writes.md) | Calls that waited for the time kept their objects from other writes | fixed |
@@ -211,4 +212,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [249](bug-249-dev-interrupted-never-resumes.md) | `fletch dev` never resumed if it was stopped in its first second | fixed |
 | [260](bug-260-replanned-voters-hide-the-survivor.md) | A stranded shelf was given voters that it never had, and its recovery was refused | fixed |
 | [253](bug-253-every-version-carried-the-setup.md) | Every version of the atlas sent the whole setup to its voters | fixed |
+| [255](bug-255-new-controller-ignores-room.md) | A new leader of the atlas gave replicas to proxies that had no room | fixed |
+| [259](bug-259-waiting-for-a-proxy-that-never-started.md) | After a power cut, a small cluster waited for a proxy that had never started | fixed |
+| [260](bug-260-replanned-voters-hide-the-survivor.md) | A stranded shelf was given voters that it never had, and its recovery was refused | fixed |
 | [265](bug-265-dev-ignores-a-high-port.md) | `fletch dev --port` went on from 10000 after a high first port | fixed |

@@ -120,7 +120,7 @@ Again by somebody who wrote none of it, and only by reading.
 | `TestOldMessagesDoNotMakeAFreshIDInvalid` has a second case | Stricter. The first is the old test |
 
 ## An eighth check, from 5306b822 to b86bac17
-Again by somebody who wrote none of it: by reading, and by running five of the old tests against the new code. **One test lost a workload that was not wrong, and one breakage is coarser.**
+Again by somebody who wrote none of it: by reading, and by running five of the old tests against the new code. **One test had lost a workload that was not wrong, and one breakage was coarser.** Both were then mended as this check proposed.
 
 | Change | Verdict |
 |---|---|

@@ -121,18 +121,27 @@ func TestEachKindOfFaultCostsOnlyTime(t *testing.T) {
 
 // Half of the clients give up at their first refusal, and Run finds it if their operation ran.
 func TestARushIsRationedAndWhatIsRefusedDoesNotRun(t *testing.T) {
-	t.Parallel()
-	plan := small(1)
-	plan.Faults = nil
-	plan.RoughStart = false
-	plan.Handicap = ""
-	plan.Length = 4 * time.Second
-	plan.Settings.Placement = atlas.Adaptive
-	// The rush is well beyond what the holder takes. Close to that, any change of timing can leave no refusal to check.
-	plan.Effort = 2 * time.Millisecond
-	plan.Load = Load{Operations: 50, Keys: 6, Width: 2, Local: 1, Impatient: 0.5, Rush: 5000}
-	if result := Run(plan); result.Err != nil || result.Throttled < 50 {
-		t.Errorf("%d attempts were throttled; error: %v", result.Throttled, result.Err)
+	for name, c := range map[string]struct {
+		effort      time.Duration
+		rush, least int
+	}{
+		"close to what the holder takes": {time.Millisecond, 3000, 1},
+		"well beyond it":                 {2 * time.Millisecond, 5000, 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			plan := small(1)
+			plan.Faults = nil
+			plan.RoughStart = false
+			plan.Handicap = ""
+			plan.Length = 4 * time.Second
+			plan.Settings.Placement = atlas.Adaptive
+			plan.Effort = c.effort
+			plan.Load = Load{Operations: 50, Keys: 6, Width: 2, Local: 1, Impatient: 0.5, Rush: c.rush}
+			if result := Run(plan); result.Err != nil || result.Throttled < c.least {
+				t.Errorf("%d attempts were throttled; error: %v", result.Throttled, result.Err)
+			}
+		})
 	}
 }
 
