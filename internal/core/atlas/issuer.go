@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 )
@@ -37,6 +38,15 @@ func (a *Atlas) Issuer(name string) *Issuer {
 		if a.Issuers[i].Name == name {
 			return &a.Issuers[i]
 		}
+	}
+	return nil
+}
+
+// checkNotOvertaken turns down a registration whose fetched keys may be older than the atlas's.
+func (a *Atlas) checkNotOvertaken(fetched *Issuer) error {
+	old := a.Issuer(fetched.Name)
+	if old != nil && fetched.KeysURL != "" && old.Changed > fetched.Changed && !bytes.Equal(old.Keys, fetched.Keys) {
+		return fmt.Errorf("the issuer %s has changed while its keys were being fetched: ask again", fetched.Name)
 	}
 	return nil
 }

@@ -50,7 +50,9 @@ func (s *adminHandlers) putIssuer(x *exchange) *problem {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), x.timeout)
 	defer cancel()
-	if a := s.backend.Atlas(); x.repeatsSuccess(a) && spec.JWKS == nil { // its answer must not depend on the issuer being up
+	a := s.backend.Atlas()
+	issuer.Changed = a.Version
+	if x.repeatsSuccess(a) && spec.JWKS == nil { // its answer must not depend on the issuer being up
 		if known := a.Issuer(issuer.Name); known != nil {
 			issuer.Keys = known.Keys
 			issuer.KeysURL = cmp.Or(issuer.KeysURL, known.KeysURL)
