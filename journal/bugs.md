@@ -216,4 +216,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [259](bug-259-waiting-for-a-proxy-that-never-started.md) | After a power cut, a small cluster waited for a proxy that had never started | fixed |
 | [260](bug-260-replanned-voters-hide-the-survivor.md) | A stranded shelf was given voters that it never had, and its recovery was refused | fixed |
 | [261](bug-261-late-issuer-add-brings-a-key-back.md) | The late fetch of an `issuer add` brought a withdrawn key back | fixed |
+| [264](bug-264-full-setup-keeps-a-key.md) | With a full setup, `issuer add` could not withdraw a key | fixed |
 | [265](bug-265-dev-ignores-a-high-port.md) | `fletch dev --port` went on from 10000 after a high first port | fixed |

@@ -65,3 +65,26 @@ func TestTheAtlasItselfKeepsARestoreFromOverfillingTheSetup(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFullSetupLetsKeysAndSecretsBeReplaced(t *testing.T) {
+	a := &Atlas{
+		Modules:   []Module{{Name: "large", Source: strings.Repeat("#", FullSetup)}},
+		Issuers:   []Issuer{{Name: "file", ID: "f", Namespace: "f", Keys: []byte("old new")}, {Name: "web", KeysURL: "u", Keys: []byte("old")}},
+		Endpoints: []Endpoint{{Name: "bank", URL: "u", Secret: []byte("leaked")}},
+	}
+	for name, c := range map[string]struct {
+		command Command
+		fits    bool
+	}{
+		"fewer keys":     {Command{PutIssuer: &Issuer{Name: "file", ID: "f", Namespace: "f", Keys: []byte("new")}}, true},
+		"more keys":      {Command{PutIssuer: &Issuer{Name: "file", ID: "f", Namespace: "f", Keys: []byte("old new newer")}}, false},
+		"fetched keys":   {Command{PutIssuer: &Issuer{Name: "web", KeysURL: "u", Keys: []byte("new newer"), Changed: 1000}}, true},
+		"more audiences": {Command{PutIssuer: &Issuer{Name: "web", KeysURL: "u", Audiences: []string{"tickets"}}}, false},
+		"another secret": {Command{PutEndpoint: &EndpointChange{Name: "bank", URL: "u", Secret: []byte("secret")}}, true},
+		"an added CA":    {Command{PutEndpoint: &EndpointChange{Name: "bank", URL: "u", CA: "ca"}}, false},
+	} {
+		if err := a.Edit().Do(c.command); (err == nil) != c.fits {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
