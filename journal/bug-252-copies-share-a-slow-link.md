@@ -1,6 +1,8 @@
 # Bug 252: over a slow link, the copies of a large request kept each other from finishing
 
-State: fixed
+Known issue: If a client has several URLs behind one slow link, on which a large request or answer alone takes over about 3 s, its copies to other proxies share that link and may all time out. A write then ends as "unknown". Give such a client a single URL.
+
+State: open
 
 Found by: a tester of the clients
 
@@ -8,8 +10,9 @@ Found by: a tester of the clients
 
 **Cause.** The client took the transfer for silence, and started a copy after 1 s and another after 2 s. Each then had a third of the link, ran out of its 10 s, and was replaced at once.
 
-**Fix.** Once an attempt has failed after over 5 s, with a body of over 8 KiB or in the middle of its answer, the operation makes one attempt at a time. Python needs that only for bodies, since it never gives up on an answer that is still arriving.
+**An attempt that failed.** Once an attempt had failed after over 5 s, with a body of over 8 KiB or in the middle of its answer, the operation made one attempt at a time.
+That caused [bug 263](bug-263-large-put-fails-with-a-silent-region.md), which needs only the loss of a region, and was undone.
 
-**Test.** `TestCopiesOfALargeRequestDoNotShareASlowLinkForEver`, and its like in TypeScript and Python.
+**Left to try.** The same rule, but finding each next proxy with a small hedged read of `/healthz`.
 
-**Cost.** Such an operation then waits up to 12 s for each further silent proxy. The first copies are still sent, so on such a link it takes up to 14 s longer than it would alone. That fits the clients' default timeout. The command line, whose default is 10 s, needs `--timeout 30s` or a single URL.
+**Test.** `TestCopiesOfALargeRequestDoNotShareASlowLinkForEver` is expected to fail.

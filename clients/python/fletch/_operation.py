@@ -17,7 +17,6 @@ MAX_UNDER_WAY = 3  # attempts of one operation that are open at once
 FIRST_PAUSE, LONGEST_PAUSE = 0.05, 2.0
 MAX_ATTEMPT = 10.0  # the longest that one proxy is asked to try
 GRACE = 2.0  # the time allowed for that proxy's answer to travel
-LARGE_BODY = 8 << 10  # the size from which a request may be slow because of the link
 
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
@@ -109,9 +108,6 @@ class Operation:
         self._last = Failure(Refused, "no proxy answered in time")
         self._uncertain = False  # set for good once an attempt has ended unknown
         self._hopeless = False  # set once more attempts would get the same answer
-        # Set once a large body has failed slowly. Copies that share a slow link might all fail for ever, so attempts then go one at a time.
-        self._alone = False
-        self._began: dict[Proxy, float] = {}  # the last attempt at each
 
     def run(self) -> bytes:
         try:
@@ -146,7 +142,7 @@ class Operation:
 
     def _advance(self, now: float) -> float:
         """Starts an attempt if one is due, and returns when to look again."""
-        if self._hopeless or self._alone and self._under_way:
+        if self._hopeless:
             return self._deadline
         due = max(self._next, self._turn)
         if due > now:
@@ -163,7 +159,6 @@ class Operation:
         if proxy is None or len(self._under_way) == MAX_UNDER_WAY:
             return now + FIRST_PAUSE / 2
         self._started = True
-        self._began[proxy] = now
         self._under_way[proxy] = Line()
         self._next = now + max(self._hedge_after, (self._deadline - now) / 3 if self._request.serial else 0)
         request = self._request
@@ -179,7 +174,6 @@ class Operation:
     def _failed(self, proxy: Proxy, failure: Failure) -> None:
         now = time.monotonic()
         self._uncertain |= failure.kind is Unknown
-        self._alone |= len(self._request.body or b"") > LARGE_BODY and now - self._began[proxy] > MAX_ATTEMPT / 2
         if not self._hopeless:
             self._last = failure
         self._pause[proxy] = min(max(2 * self._pause[proxy], FIRST_PAUSE), LONGEST_PAUSE)

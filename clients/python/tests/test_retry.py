@@ -1,7 +1,6 @@
 import threading
 import time
 import uuid
-from unittest import mock
 
 from fletch import ProcedureError, Refused, Rejected, Unknown, new_id
 
@@ -21,18 +20,6 @@ class Retries(Case):
     def test_a_timeout_may_be_endless(self):
         slow = self.proxy(lambda request: (time.sleep(0.05), stored(request)))
         self.assertEqual(self.client(slow, timeout=float("inf")).deploy("m", "source"), 7)
-
-    @mock.patch("fletch._operation.MAX_ATTEMPT", 0.5)
-    def test_copies_of_a_large_request_do_not_share_a_slow_link_for_ever(self):
-        arrivals = []
-
-        def slow(request):  # it gets through only if no other begins meanwhile
-            arrivals.append(request)
-            time.sleep(0.5)
-            (stored if arrivals[-1] is request else problem(408, "refused", "too_slow"))(request)
-
-        client = self.client(*(self.proxy(slow) for _ in range(30)), hedge_after=0.1, timeout=10)
-        self.assertEqual(client.put("k", "x" * 200_000), 7)
 
     def test_every_attempt_has_the_same_id_and_failed_proxies_come_last(self):
         proxies = [self.proxy(hang_up), self.proxy(problem(504, "unknown", "timed_out")), self.proxy(unavailable), self.proxy(stored)]

@@ -1,4 +1,4 @@
-package client_test
+package e2e
 
 import (
 	"io"
@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
-// slowLink is shared by all attempts. Alone, one needs 7 s for the body of a put or the answer to a get.
-type slowLink struct{ users atomic.Int64 }
+// sharedLink is shared by all attempts. Alone, one needs 7 s for the body of a put or the answer to a get.
+type sharedLink struct{ users atomic.Int64 }
 
-func (l *slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+func (l *sharedLink) RoundTrip(r *http.Request) (*http.Response, error) {
 	rest := strings.NewReader(`{"key":"k","version":7}`)
 	body := io.MultiReader(crossing{l, r}, rest)
 	if r.Method == http.MethodPut {
@@ -29,7 +30,7 @@ func (l *slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // crossing is an empty reader that takes the time of one transfer.
 type crossing struct {
-	link    *slowLink
+	link    *sharedLink
 	request *http.Request
 }
 
@@ -48,8 +49,11 @@ func (c crossing) Read([]byte) (int, error) {
 }
 
 func TestCopiesOfALargeRequestDoNotShareASlowLinkForEver(t *testing.T) {
+	if knownbug.Fails(t, 252, `a (put|get): `) {
+		return
+	}
 	synctest.Test(t, func(t *testing.T) {
-		c, err := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c", "http://d"}, Token: "t", Transport: &slowLink{}})
+		c, err := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c", "http://d"}, Token: "t", Transport: &sharedLink{}})
 		if err != nil {
 			t.Fatal(err)
 		}
