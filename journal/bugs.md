@@ -220,4 +220,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [261](bug-261-late-issuer-add-brings-a-key-back.md) | The late fetch of an `issuer add` brought a withdrawn key back | fixed |
 | [264](bug-264-full-setup-keeps-a-key.md) | With a full setup, `issuer add` could not withdraw a key | fixed |
 | [263](bug-263-large-put-fails-with-a-silent-region.md) | With a silent region first in its URLs, a write of over 8 KiB timed out | fixed |
+| [262](bug-262-typescript-txn-loses-its-tojson.md) | TypeScript ignored the `toJSON` of a txn or call that was an instance of a class | fixed |
 | [265](bug-265-dev-ignores-a-high-port.md) | `fletch dev --port` went on from 10000 after a high first port | fixed |

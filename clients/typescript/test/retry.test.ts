@@ -178,6 +178,18 @@ test("a field that is a getter of a class is sent, or else refused", async (t) =
   assert.deepEqual(bodies, [{ put: { k: 1 }, if: { k: 7 } }, { write: ["k"], args: 2 }, { url: "u", secret: "s" }]);
 });
 
+test("a txn, a call or an endpoint with toJSON is sent as that says", async (t) => {
+  const bodies: unknown[] = [];
+  const { client } = await fleet(t, never, [async (response) => (bodies.push(await json(response.req)), succeed(response))]);
+  await client.txn(new (class { #read = { k: 7 }; put = { k: 1 }; toJSON() { return { if: this.#read, put: this.put }; } })());
+  await client.call("m.f", new (class { write = ["k"]; toJSON() { return { write: this.write, args: 2 }; } })());
+  await client.putEndpoint("e", new (class { url = "u"; toJSON() { return { url: this.url, secret: "s" }; } })());
+  for (const given of [undefined, null, "text", { if: { k: undefined } }]) {
+    await assert.rejects(client.txn(new (class { put = { k: 1 }; toJSON() { return given; } })()), { outcome: "refused", code: "invalid" });
+  }
+  assert.deepEqual(bodies, [{ put: { k: 1 }, if: { k: 7 } }, { write: ["k"], args: 2 }, { url: "u", secret: "s" }]);
+});
+
 test("a timeout that is too long for a timer does not end an operation at once", async (t) => {
   const { client } = await fleet(t, never, [(response) => setTimeout(succeed, 50, response)]);
   for (const timeoutMs of [2 ** 31, Infinity]) assert.equal(await client.put("k", 1, { timeoutMs }), 7);
