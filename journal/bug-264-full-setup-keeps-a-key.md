@@ -10,6 +10,6 @@ Found by: a tester of the fixes of the clients
 
 **Fix.** It counts only if it makes the record larger. Left out are keys from an unchanged URL, which the leader would fetch in any case, and an endpoint's secrets, which are few and short.
 
-**Test.** `TestAFullSetupLetsKeysAndSecretsBeReplaced`.
+**Test.** `TestAFullSetupLetsKeysAndSecretsBeReplaced`. The test of bug 240 expected an unchanged endpoint to be refused, and now repeats commands that would enlarge their records.
 
 **Cost.** A full setup can still grow by its endpoints' former secrets.

@@ -131,12 +131,16 @@ func TestARepeatSucceedsThoughTheSetupIsFullAndTheIssuerDown(t *testing.T) {
 		return a
 	}
 	commands := map[string]string{
-		"/v1/endpoints/e": `{"url": "http://127.0.0.1:1/"}`,
-		"/v1/issuers/i":   `{"issuer": "i", "audiences": ["a"], "jwks_url": "` + login.URL + `"}`,
+		"/v1/endpoints/e": `{"url": "http://127.0.0.1:1/longer"}`,
+		"/v1/issuers/i":   `{"issuer": "i", "audiences": ["a/longer"], "jwks_url": "` + login.URL + `"}`,
 	}
 	id, first := client.NewID(), map[string]answer{}
 	for path, body := range commands {
 		first[path] = put(path, body, id)
+		// After this, the first command would add to the setup again.
+		if shorter := put(path, strings.Replace(body, "longer", "", 1), client.NewID()); shorter.status != http.StatusOK {
+			t.Fatal(shorter.body)
+		}
 	}
 	source := "def f(objects, args): pass\n#" + strings.Repeat("x", 245_000)
 	for n := 0; put(fmt.Sprint("/v1/procedures/m", n), source, client.NewID()).status == http.StatusOK; n++ {
