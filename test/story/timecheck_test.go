@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -151,7 +152,7 @@ func TestACallThatDoesNotUseTheTimeDoesNotWaitForIt(t *testing.T) {
 	})
 }
 
-// Each must wait for its turn to find that it needs the time, and again to use it.
+// Each must wait for its turn, and then for the time.
 func TestCostlyCallsThatUseTheTimeLastAllFinish(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		s.Deploy("osaka-1", "clock", clockSource)
@@ -205,5 +206,142 @@ func TestTheStatusNamesAShelfThatCannotTellTheTime(t *testing.T) {
 	expectTimeTold(s, "osaka-1", key)
 	if s.Advance(2 * time.Second); timeless() {
 		t.Error("it still says so once the clock is corrected")
+	}
+}
+
+// A minority of a bare quorum's voters miss a freeze, and so do some referees. Calls must wait until those clocks are corrected.
+func TestRefereesThatMissedAFreezeDoNotConfirmTheirOwnTime(t *testing.T) {
+	for name, prepare := range map[string]func(t *testing.T) (s *story.Stage, frozen []*sim.Machine){
+		"one of the two that were not removed": func(t *testing.T) (*story.Stage, []*sim.Machine) {
+			s := story.Sized(t, 3, 1)
+			s.Machine("seoul-1").Kill()
+			s.Advance(6 * time.Second)
+			if v := s.Command("osaka-1", atlas.Command{Remove: "seoul-1", Force: true}); v.Status != object.Succeeded {
+				t.Fatal(v.Detail)
+			}
+			return s, s.In("osaka")
+		},
+		"half, in two regions": func(t *testing.T) (*story.Stage, []*sim.Machine) {
+			s := story.Sized(t, 3, 2)
+			voters := votersOf(s, s.Shelf("osaka-1"))
+			frozen := slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return m.Region != "osaka" && slices.Contains(voters, m) })
+			silent := slices.DeleteFunc(voters, func(m *sim.Machine) bool { return m.Region == "osaka" })[1:]
+			group := replica.GroupID(s.Shelf("osaka-1"))
+			story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+				return l.Message.Group == group && slices.Contains(silent, l.From)
+			})
+			return s, frozen
+		},
+		"most, in one region": func(t *testing.T) (*story.Stage, []*sim.Machine) {
+			s := story.Sized(t, 3, 1)
+			s.Add("osaka")
+			s.Add("osaka")
+			s.Advance(10 * time.Second)
+			s.Machine("seoul-1").Kill()
+			return s, s.In("osaka")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, frozen := prepare(t)
+			s.Advance(3 * time.Second)
+			s.Deploy("osaka-1", "clock", clockSource)
+			key := s.Create("osaka-1")
+			for _, m := range frozen {
+				s.After(10*time.Second, m.FreezeAllClocks())
+				s.After(25*time.Second, func() { m.SetWallError(0) })
+			}
+			s.Advance(15 * time.Second)
+			expectTimeTold(s, "osaka-1", key)
+		})
+	}
+}
+
+func TestCallsThatWaitForTheTimeKeepNoObjectFromOtherWrites(t *testing.T) {
+	for name, placement := range map[string]atlas.Placement{"adaptive": atlas.DefaultSettings().Placement, "pull": atlas.Pull} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			settings := atlas.DefaultSettings()
+			settings.Placement = placement
+			c, err := sim.Start(sim.Options{Regions: 3, Proxies: 1, Settings: settings})
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := &story.Stage{Cluster: c, T: t}
+			s.Deploy("osaka-1", "clock", clockSource)
+			a, b := s.Create("osaka-1"), s.Create("tokyo-1")
+			s.Machine("seoul-1").Kill()
+			s.Advance(2 * time.Second)
+			s.Machine("osaka-1").SetWallError(10 * time.Second)
+			s.Advance(4 * time.Second)
+			calls := []*story.Pending{
+				s.Submit("osaka-1", s.Call("clock", "note", []object.Key{a}, nil, nil)),
+				s.Submit("tokyo-1", s.Call("clock", "note", []object.Key{b}, nil, nil)),
+			}
+			s.Advance(500 * time.Millisecond)
+			for _, at := range []string{"tokyo-1", "osaka-1"} {
+				write := s.Submit(at, s.Write(map[object.Key]string{a: "1", b: "1"}))
+				if s.Advance(time.Second); !write.Answered {
+					t.Fatalf("a write through %s waits", at)
+				}
+				s.Succeeded(write.Answer)
+			}
+			if calls[0].Answered || calls[1].Answered {
+				t.Fatal("the story needs calls that wait")
+			}
+			s.Machine("osaka-1").SetWallError(0)
+			s.Finish(calls...)
+		})
+	}
+}
+
+// The queue of costly calls is longer than their timeout, so each has its turn at its last moment.
+func TestCostlyCallsThatUseTheTimeLastFinishUnderABacklog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a thousand costly calls")
+	}
+	t.Parallel()
+	finished := func(function string) (n int) {
+		s := story.Sized(t, 3, 1)
+		s.Deploy("osaka-1", "costly", `
+def timed(objects, args, ctx):
+    plain(objects, args)
+    return ctx.now
+
+def plain(objects, args):
+    for _ in range(20000):
+        pass
+    objects[0].value += 1
+`)
+		key := s.Create("osaka-1")
+		for range 600 {
+			s.Machine("osaka-1").Submit(s.Call("costly", function, []object.Key{key}, nil, nil), 300*time.Millisecond, func(node.Answer) {})
+			s.Advance(3 * time.Millisecond)
+		}
+		s.Advance(2 * time.Second)
+		n, _ = strconv.Atoi(string(s.Succeeded(s.Get("osaka-1", key)).Outcome.Got[0].JSON))
+		return n
+	}
+	plain, timed := finished("plain"), finished("timed")
+	if plain == 0 || plain > 500 {
+		t.Fatalf("the story needs a backlog, but %d calls without a ctx have run", plain)
+	}
+	if timed < plain*9/10 {
+		t.Errorf("%d calls that use the time have run, against %d that do not", timed, plain)
+	}
+}
+
+// It waits for the check before it spends its turn, but not for one that cannot come.
+func TestACostlyCallThatDoesNotUseTheTimeRunsWithoutIt(t *testing.T) {
+	t.Parallel()
+	s, key := timelessShelf(t)
+	s.Deploy("osaka-1", "costly", "def run(objects, args, ctx):\n    for _ in range(20000):\n        pass\n    objects[0].value = ctx.id\n")
+	var calls []*story.Pending
+	for range 20 {
+		calls = append(calls, s.Submit("osaka-1", s.Call("costly", "run", []object.Key{key}, nil, nil)))
+	}
+	s.Finish(calls...)
+	if s.Machine("osaka-1").Core().Stats().Deferred == 0 {
+		t.Error("the story needs calls that wait for their turn")
 	}
 }
