@@ -10,6 +10,6 @@ Found by: a tester of the clients
 
 **Fix.** Both cut it to what a timer can hold, which in TypeScript is 24 days.
 
-**Test.** "a timeout that is too long for a timer does not end an operation at once", and `test_a_timeout_may_be_endless`.
+**Test.** "a timeout that is too long for a timer does not end an operation at once" in `clients/typescript/test/retry.test.ts`, and `test_a_timeout_may_be_endless`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by: a tester of the clients
 
 **Fix.** Only `undefined` means the cart. `NaN` is refused, and the procedure rejects the others. `module` likewise no longer takes the version `NaN` for the deployed one. In Go, which has no optional number, 0 is the documented way to buy the cart, and Python has no such helper.
 
-**Test.** "a number of seats that makes no sense does not buy what the cart holds", in `clients/typescript`.
+**Test.** "a number of seats that makes no sense does not buy what the cart holds", in `clients/typescript/test/allot.test.ts`.
 
 **Cost.** None.

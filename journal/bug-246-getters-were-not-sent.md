@@ -10,6 +10,6 @@ Found by: a tester of the clients
 
 **Fix.** The client reads those fields by name. It refuses an `if` or a `put` that is not a plain object.
 
-**Test.** "a field that is a getter of a class is sent, or else refused", in `clients/typescript`.
+**Test.** "a field that is a getter of a class is sent, or else refused", in `clients/typescript/test/retry.test.ts`.
 
 **Cost.** An instance of a class can no longer be a txn's `if` or `put`.
