@@ -148,3 +148,24 @@ No row of `audit/PROMISES.md` was weakened or dropped, and `SECURITY.md` is unch
 | In a bare quorum with too few referees, any voter's fast clock stops the calls that use the time, and not only the holder's | **Less available** there, and more so elsewhere. It is the recorded cost of ending a wrong answer ([bug 160](bug-160-ctx-now-after-a-freeze.md)), and part of [bug 224](bug-224-one-clock-step-stops-calls.md) |
 | Where referees decide, `ctx.now` assumes that most of the cluster's clocks are not slow | **A new assumption.** If the fast clock was the holder's, such a call used to wait |
 | The bound on old disks holds for the atlas too, and no running proxy may be cloned with its memory | Newly said, and needed before too. Neither stands in for a fix |
+
+## A ninth check, from b86bac17 to 3ab8634a
+Again by somebody who wrote none of it: by reading, and by running the changed breakages. **The Python and TypeScript tests of bug 252 were deleted.** No other test is less strict.
+
+| Change | Verdict |
+|---|---|
+| The Go test of [bug 252](bug-252-copies-share-a-slow-link.md) has moved, and is expected to fail | Justified: its fix caused [bug 263](bug-263-large-put-fails-with-a-silent-region.md), which is worse, and was undone. Its steps and bounds are the same, and the bug is a known issue again |
+| Its tests in Python and TypeScript are gone | **Less is shown.** The bug is open in all three clients, and only Go's test says so. Bug 263 too has a test only in Go. The two should come back, as expected failures or with the next fix |
+| `TestARepeatSucceedsThoughTheSetupIsFullAndTheIssuerDown` shortens both records before it repeats | Justified: that an unchanged record was refused was [bug 264](bug-264-full-setup-keeps-a-key.md). The repeat still meets a setup that refuses the same command under another ID |
+| `TestARushIsRationedAndWhatIsRefusedDoesNotRun` has two cases | Stricter. The new one is that of 5306b822, with the same load and demand |
+| The breakage "a hub vouches for its copy by itself" | Finer again, as the eighth check proposed |
+| The breakages "a few referees are enough to deny a freeze" and "a recovery ends with names that nobody was asked about" | They follow their lines. The first still lets one referee do |
+| `decideOn`, the fakes of a group, the replicas' harness, the golden messages | They follow a changed signature or format. The harness puts each proxy in a region of its own |
+
+`audit/PROMISES.md` is unchanged. In `docs/guarantees.md`:
+
+| Promise | Verdict |
+|---|---|
+| Most proxies, from more than the holder's region, must confirm the time, and no longer half | Stronger, since it assumes less of the clocks. **Less available**, which is the recorded cost of ending a wrong answer ([bug 256](bug-256-half-the-referees-confirm-a-frozen-time.md)) |
+| Bugs 67 and 103 are named beside bug 161, and a running proxy must not be cloned | Newly said there. Both bugs were open and known issues before, and this is no fix of them |
+| "A late fetch brings no key back" names one more test | Stronger |
