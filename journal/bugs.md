@@ -203,24 +203,18 @@ and the README describes [those that are open](../README.md#known-issues).
 | [249](bug-249-dev-interrupted-never-resumes.md) | `fletch dev` never resumed if it was stopped in its first second | fixed |
 | [250](bug-250-majority-in-a-lost-region.md) | A lost region could be planned most of a group's voters | fixed |
 | [251](bug-251-leave-waits-for-room-in-silence.md) | A leave waited for room, and the status did not say so | fixed |
-| [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | fixed |
+| [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | open |
+| [253](bug-253-every-version-carried-the-setup.md) | Every version of the atlas sent the whole setup to its voters | fixed |
 | [254](bug-254-recovering-a-large-shelf.md) | The recovery of a large shelf was done in single rounds | fixed |
+| [255](bug-255-new-controller-ignores-room.md) | A new leader of the atlas gave replicas to proxies that had no room | fixed |
 | [256](bug-256-half-the-referees-confirm-a-frozen-time.md) | Half of the proxies could confirm their own frozen time | fixed |
 | [257](bug-257-calls-that-wait-for-the-time-block-other-writes.md) | Calls that waited for the time kept their objects from other writes | fixed |
 | [258](bug-258-costly-calls-that-use-the-time-last-starve.md) | Under a backlog, costly calls that used the time last all but stopped finishing | fixed |
-| [242](bug-242-recover-atlas-dead-end.md) | With two survivors the atlas could not be recovered, and the cluster stopped for good | fixed |
-| [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | open |
-| [259](bug-259-waiting-for-a-proxy-that-never-started.md) | After a power cut, a small cluster waited for a proxy that had never started | fixed |
-| [255](bug-255-new-controller-ignores-room.md) | A new leader of the atlas gave replicas to proxies that had no room | fixed |
-| [249](bug-249-dev-interrupted-never-resumes.md) | `fletch dev` never resumed if it was stopped in its first second | fixed |
-| [260](bug-260-replanned-voters-hide-the-survivor.md) | A stranded shelf was given voters that it never had, and its recovery was refused | fixed |
-| [253](bug-253-every-version-carried-the-setup.md) | Every version of the atlas sent the whole setup to its voters | fixed |
-| [255](bug-255-new-controller-ignores-room.md) | A new leader of the atlas gave replicas to proxies that had no room | fixed |
 | [259](bug-259-waiting-for-a-proxy-that-never-started.md) | After a power cut, a small cluster waited for a proxy that had never started | fixed |
 | [260](bug-260-replanned-voters-hide-the-survivor.md) | A stranded shelf was given voters that it never had, and its recovery was refused | fixed |
 | [261](bug-261-late-issuer-add-brings-a-key-back.md) | The late fetch of an `issuer add` brought a withdrawn key back | fixed |
-| [264](bug-264-full-setup-keeps-a-key.md) | With a full setup, `issuer add` could not withdraw a key | fixed |
-| [263](bug-263-large-put-fails-with-a-silent-region.md) | With a silent region first in its URLs, a write of over 8 KiB timed out | fixed |
 | [262](bug-262-typescript-txn-loses-its-tojson.md) | TypeScript ignored the `toJSON` of a txn or call that was an instance of a class | fixed |
+| [263](bug-263-large-put-fails-with-a-silent-region.md) | With a silent region first in its URLs, a write of over 8 KiB timed out | fixed |
+| [264](bug-264-full-setup-keeps-a-key.md) | With a full setup, `issuer add` could not withdraw a key | fixed |
 | [265](bug-265-dev-ignores-a-high-port.md) | `fletch dev --port` went on from 10000 after a high first port | fixed |
 | [266](bug-266-a-second-watch-hides-a-move.md) | A recovery could take a live object for lost | fixed |
