@@ -10,6 +10,6 @@ Found by: a tester of the fixes of the clients
 
 **Fix.** The client applies `toJSON` first, and checks and sends the result. So it does for an endpoint.
 
-**Test.** "a txn, a call or an endpoint with toJSON is sent as that says", in `clients/typescript`.
+**Test.** "a txn, a call or an endpoint with toJSON is sent as that says", in `clients/typescript/test/retry.test.ts`.
 
 **Cost.** None.

@@ -49,8 +49,10 @@ func TestADeposedLeaderSurvivesParcelsOutOfOrder(t *testing.T) {
 func TestATrueLeaderThatGetsASecondCopyOfAnObjectIsReplaced(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, other := s.Create("osaka-2"), s.Create("osaka-2")
-		parcel := &shelf.Parcel{Giver: s.Shelf("seoul-2"), Taker: s.Shelf("osaka-2"), Number: 1, Objects: []*object.Object{{Key: key, Moves: 9}}}
-		s.Inject(s.Machine("seoul-2"), s.Machine("osaka-2"), &wire.Parcel{Parcel: parcel})
+		for number := range uint64(10) { // the lane may have had some parcels, such as of buckets
+			parcel := &shelf.Parcel{Giver: s.Shelf("seoul-2"), Taker: s.Shelf("osaka-2"), Number: number + 1, Objects: []*object.Object{{Key: key, Moves: 9}}}
+			s.Inject(s.Machine("seoul-2"), s.Machine("osaka-2"), &wire.Parcel{Parcel: parcel})
+		}
 		s.Advance(time.Millisecond)
 		s.MustPut("osaka-1", other, "1")
 		s.Expect("osaka-1", key, "0")

@@ -12,7 +12,7 @@ import (
 // the modules alone may have megabytes, and there is a version at least every pastEvery.
 type Machine struct {
 	Atlas *atlas.Atlas // nil until the first snapshot
-	data  []byte       // its encoding
+	data  []byte       // its encoding, or nil until that is needed
 }
 
 // Apply implements replica.Machine.
@@ -21,8 +21,14 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if err != nil {
 		panic(fmt.Sprintf("atlas entry %d: %v", index, err))
 	}
-	m.Atlas = next
-	m.data, _ = next.MarshalMsg(nil)
+	m.Atlas, m.data = next, nil
+}
+
+func (m *Machine) encoded() []byte {
+	if m.data == nil && m.Atlas != nil {
+		m.data, _ = m.Atlas.MarshalMsg(nil)
+	}
+	return m.data
 }
 
 // After returns the atlas that the next entries of the log lead to, and applies nothing.
@@ -49,8 +55,8 @@ func (m *Machine) Restore(s *replica.Snapshot) error {
 
 // Snapshot implements replica.Machine.
 func (m *Machine) Snapshot() func(io.Writer) error {
-	return (&replica.Snapshot{Data: m.data}).Encode
+	return (&replica.Snapshot{Data: m.encoded()}).Encode
 }
 
 // Size implements replica.Machine.
-func (m *Machine) Size() int { return len(m.data) }
+func (m *Machine) Size() int { return len(m.encoded()) }

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"bytes"
+	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -51,5 +53,24 @@ func TestTheFirstReplicatedVersionTakesNothingFromAnotherHistory(t *testing.T) {
 	m := &Machine{Atlas: &atlas.Atlas{Version: 2, Tokens: []atlas.Token{{Name: "theirs"}}}}
 	if m.Apply(1, data); m.Atlas.Tokens[0].Name != "ours" {
 		t.Errorf("it has the tokens %v", m.Atlas.Tokens)
+	}
+}
+
+func TestAReplayDoesNotEncodeTheSetupForEachEntry(t *testing.T) {
+	const size, entries = 4 << 20, 50
+	last := &atlas.Atlas{Version: atlas.FirstReplicated, Modules: []atlas.Module{{Name: "large", Source: strings.Repeat("x", size)}}}
+	m := &Machine{Atlas: last}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for i := range uint64(entries) {
+		next := last.Edit()
+		next.Stamp(last)
+		data, _ := next.Abridged().MarshalMsg(nil)
+		m.Apply(i, data)
+		last = next
+	}
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; took > size*entries/2 || m.Size() < size {
+		t.Errorf("it took %d bytes, and its size is %d", took, m.Size())
 	}
 }

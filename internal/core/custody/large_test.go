@@ -85,3 +85,15 @@ func TestEveryInheritedForwardIsOfferedThoughTheyTakeTurns(t *testing.T) {
 		t.Errorf("%d of %d forwards are left", left, count)
 	}
 }
+
+func TestARetiringShelfWaitsForItsForwardsToBeDropped(t *testing.T) {
+	for forwards, gives := range map[int]bool{10: true, retiringForwards: false} {
+		r := lead(crowded(t, 10, forwards), 1)
+		self := r.env.View.Shelf(here)
+		self.State, self.Successor = atlas.Retiring, halfway
+		r.maintenance.retire()
+		if left := r.Draft.Objects.Len(); (left == 0) != gives {
+			t.Errorf("with %d forwards it keeps %d objects", forwards, left)
+		}
+	}
+}
