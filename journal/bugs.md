@@ -203,7 +203,6 @@ and the README describes [those that are open](../README.md#known-issues).
 | [249](bug-249-dev-interrupted-never-resumes.md) | `fletch dev` never resumed if it was stopped in its first second | fixed |
 | [250](bug-250-majority-in-a-lost-region.md) | A lost region could be planned most of a group's voters | fixed |
 | [251](bug-251-leave-waits-for-room-in-silence.md) | A leave waited for room, and the status did not say so | fixed |
-| [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | fixed |
 | [252](bug-252-copies-share-a-slow-link.md) | Over a slow link, the copies of a large request kept each other from finishing | open |
 | [253](bug-253-every-version-carried-the-setup.md) | Every version of the atlas sent the whole setup to its voters | fixed |
 | [254](bug-254-recovering-a-large-shelf.md) | The recovery of a large shelf was done in single rounds | fixed |
