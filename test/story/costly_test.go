@@ -79,6 +79,12 @@ func TestAnotherCallerPassesAFloodOfAlmostCostlyCalls(t *testing.T) {
 // Calls that wait for objects have passed their windows and the work queue. When the
 // objects arrive together, only a round's overtime lets another caller pass them.
 func TestAnotherCallerPassesAFloodWhoseObjectsArriveTogether(t *testing.T) {
+	for _, phase := range []time.Duration{0, 25 * time.Millisecond, 50 * time.Millisecond, 75 * time.Millisecond} { // a tick can help the other caller by chance
+		t.Run(phase.String(), func(t *testing.T) { passFlood(t, phase) })
+	}
+}
+
+func passFlood(t *testing.T, phase time.Duration) {
 	story.Run(t, func(s *story.Stage) {
 		const origin = "osaka-2"
 		key := s.Create(origin)
@@ -107,6 +113,7 @@ func TestAnotherCallerPassesAFloodWhoseObjectsArriveTogether(t *testing.T) {
 		reset.Caller = 7
 		all = append(all, s.Submit(origin, reset))
 		s.Await("the other caller's parcel", func() bool { return slices.ContainsFunc(parcels.Seen, story.Carries(remote[0])) })
+		s.Advance(phase)
 		parcels.End()
 		parcels.Deliver(s)
 		s.Finish(all...)
