@@ -119,12 +119,12 @@ Again by somebody who wrote none of it, and only by reading.
 | Under the race detector a package had 30 minutes for 20 | A looser limit, so it was put back. `internal/sim` takes 16 |
 | `TestOldMessagesDoNotMakeAFreshIDInvalid` has a second case | Stricter. The first is the old test |
 
-## An eighth check, from 5306b822 to b86bac17
+## An eighth check, from 5306b822 to 178a720
 Again by somebody who wrote none of it: by reading, and by running five of the old tests against the new code. **One test had lost a workload that was not wrong, and one breakage was coarser.** Both were then mended as this check proposed.
 
 | Change | Verdict |
 |---|---|
-| `TestARushIsRationedAndWhatIsRefusedDoesNotRun` has a heavier rush, and demands 50 refusals for one | Stricter in its demand, and its breakage is caught. **But its workload was replaced**, and nothing now runs a rush close to what the holder takes. The old one passes at b86bac17, with 68 refusals. It should come back as a second case |
+| `TestARushIsRationedAndWhatIsRefusedDoesNotRun` has a heavier rush, and demands 50 refusals for one | Stricter in its demand, and its breakage is caught. **But its workload was replaced**, and nothing now runs a rush close to what the holder takes. The old one passes at 178a720, with 68 refusals. It should come back as a second case |
 | The breakage "a hub vouches for its copy by itself" adds a minute for a second | **Coarser.** With a second it survives `TestAHubPassesOnTheAgeOfItsCopy`. `TestAFastClockUpstreamMakesNoCopyLookNewer` still catches that, and should be named for it |
 | `TestPongsForAnEarlierRunDoNotVouchForAnAtlas` holds back this run's pings, and gives the old pongs a recent stamp | Justified, and stricter. The old test fails even if no old pong is delivered. The breakage is caught |
 | `TestARestoredCallForZeroSecondsLaterRunsWhileOneProxyIsThreeQuartersFull` calls 20 ms earlier | Justified: with the old timing the backup has no pending call, and with the new one it has. The demand is the same |
@@ -149,7 +149,7 @@ No row of `audit/PROMISES.md` was weakened or dropped, and `SECURITY.md` is unch
 | Where referees decide, `ctx.now` assumes that most of the cluster's clocks are not slow | **A new assumption.** If the fast clock was the holder's, such a call used to wait |
 | The bound on old disks holds for the atlas too, and no running proxy may be cloned with its memory | Newly said, and needed before too. Neither stands in for a fix |
 
-## A ninth check, from b86bac17 to 3ab8634a
+## A ninth check, from 178a720 to 91d6b2f
 Again by somebody who wrote none of it: by reading, and by running the changed breakages. **The Python and TypeScript tests of bug 252 were deleted.** No other test is less strict.
 
 | Change | Verdict |
