@@ -41,3 +41,13 @@ All six runs recovered, met every goal of that size of surge, and had no electio
 | Slowest 1% of checkouts before the surge | 361, 237, 291 ms | 260, 300, 333 |
 | The same from 10 to 30 s after it, against before | 2.6, 1.4, 2.0 times | 1.3, 1.3, 1.1 |
 | The same at the end | 0.9, 1.0, 0.9 times | 1.1, 0.8, 0.8 |
+
+And once more after [bug 160](bug-160-ctx-now-after-a-freeze.md)'s check of the time and the fixes up to bug 268: 5306b82 against 159bb1a. Every history was right, and there was no election.
+
+| | 5306b82 | 159bb1a |
+|---|---|---|
+| Slowest 1% of checkouts before the surge | 448, 267, 229 ms | 344, 250, 383 |
+| The same from 10 to 30 s after it, against before | **5.8**, 1.3, 2.3 times | 1.1, 2.4, **endless** |
+| The same at the end | 1.0, 1.0, 1.3 times | 0.8, 1.1, **48** |
+
+**One run of the new build had not recovered 40 s after the surge,** and one of the old recovered late. In the first of these the machine's host kept its processors waiting for 128 s in all.
