@@ -33,3 +33,27 @@ func TestALargeWriteGetsPastASilentRegion(t *testing.T) {
 		}
 	})
 }
+
+// stuckRegion is a silentRegion that still answers /healthz.
+type stuckRegion struct{}
+
+func (stuckRegion) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/healthz" {
+		r = r.Clone(r.Context())
+		r.URL.Host = "up"
+	}
+	return silentRegion{}.RoundTrip(r)
+}
+
+func TestALargeWriteGetsPastARegionThatOnlySeemsHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		urls := []string{"http://silent1", "http://silent2", "http://silent3", "http://silent4", "http://silent5", "http://up"}
+		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: stuckRegion{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Put(t.Context(), "k", strings.Repeat("x", 200_000)); err != nil {
+			t.Error(err)
+		}
+	})
+}

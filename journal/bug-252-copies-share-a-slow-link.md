@@ -13,6 +13,10 @@ Found by: a tester of the clients
 **An attempt that failed.** Once an attempt had failed after over 5 s, with a body of over 8 KiB or in the middle of its answer, the operation made one attempt at a time.
 That caused [bug 263](bug-263-large-put-fails-with-a-silent-region.md), which needs only the loss of a region, and was undone.
 
-**Left to try.** The same rule, but finding each next proxy with a small hedged read of `/healthz`.
+**A second attempt that failed,** in the Go client. The same rule, but finding each next proxy with a small hedged read of `/healthz`.
+It passed the tests of this bug and of bug 263. But behind five proxies that answer `/healthz` and nothing else, a large put was unknown after 30 s, where now it succeeds.
+So it was if only one attempt of the operation went alone.
 
-**Test.** `TestCopiesOfALargeRequestDoNotShareASlowLinkForEver` is expected to fail.
+**Left to try.** Put off a copy only while bytes are seen to move. That is plain for an answer. For a body, `fetch` reports no progress, and the kernel's buffers hide it.
+
+**Test.** `TestCopiesOfALargeRequestDoNotShareASlowLinkForEver` is expected to fail, as are its likes in `clients/typescript/test/slowlink.test.ts` and `clients/python/tests/test_large.py`.

@@ -10,6 +10,7 @@ Found by: a tester of the fixes of the clients
 
 **Fix.** That fix is undone in all three clients.
 
-**Test.** `TestALargeWriteGetsPastASilentRegion`.
+**Test.** `TestALargeWriteGetsPastASilentRegion`, and its likes in `clients/typescript/test/slowlink.test.ts` and `clients/python/tests/test_large.py`.
+`TestALargeWriteGetsPastARegionThatOnlySeemsHealthy` has proxies that still answer `/healthz`.
 
 **Cost.** Bug 252 is open again.

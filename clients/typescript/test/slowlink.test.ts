@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { describe, test, type TestContext } from "node:test";
+
+import { Client, type FletchError } from "../src/index.js";
+
+/** Returns a client of four proxies behind one link, on which a transfer gets through only if it is alone for 1.5 s. */
+async function behindSlowLink(t: TestContext): Promise<Client> {
+  let users = 0;
+  const server = createServer((request, response) => {
+    request.resume();
+    if (request.method === "GET") response.write(" ");
+    users++;
+    let ticksAlone = 0;
+    const tick = setInterval(() => {
+      ticksAlone = users === 1 ? ticksAlone + 1 : 0;
+      if (ticksAlone === 30) response.end('{"version":7}');
+    }, 50);
+    response.on("close", () => (users--, clearInterval(tick)));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  return new Client({ urls: [..."abcd"].map((proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`), token: "t", hedgeAfterMs: 100 });
+}
+
+/** Expects a check to fail with this outcome, as long as bug 252 is open. Passing depends on timing, so it is only reported. */
+async function knownBug(t: TestContext, outcome: string, check: () => Promise<void>): Promise<void> {
+  try {
+    await check();
+    t.diagnostic("the test of open bug 252 has passed. If the bug is mended, take the mark off");
+  } catch (error) {
+    if ((error as FletchError).outcome !== outcome) throw error;
+    t.todo(`open bug 252 shows as expected: ${error}`);
+  }
+}
+
+describe("large transfers", { concurrency: true }, () => {
+  test("copies of a large body do not share a slow link for ever", (t) =>
+    knownBug(t, "unknown", async () => assert.equal(await (await behindSlowLink(t)).put("k", "x".repeat(200_000)), 7)));
+
+  test("copies of a large answer do not share a slow link for ever", (t) =>
+    knownBug(t, "refused", async () => assert.equal((await (await behindSlowLink(t)).get("k"))?.version, 7)));
+
+  test("a large write gets past a silent region", async (t) => {
+    const server = createServer((request, response) => {
+      if (request.url?.startsWith("/up/")) request.resume().on("end", () => response.end('{"version":7}'));
+    }).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    t.after(() => server.close().closeAllConnections());
+    const urls = [..."abcde", "up"].map((proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`);
+    assert.equal(await new Client({ urls, token: "t" }).put("k", "x".repeat(200_000)), 7);
+  });
+});
