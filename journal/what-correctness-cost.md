@@ -51,3 +51,13 @@ And once more after [bug 160](bug-160-ctx-now-after-a-freeze.md)'s check of the 
 | The same at the end | 1.0, 1.0, 1.3 times | 0.8, 1.1, **48** |
 
 **One run of the new build had not recovered 40 s after the surge,** and one of the old recovered late. In the first of these the machine's host kept its processors waiting for 128 s in all.
+
+So four more runs of each were made, on a host that kept them waiting for under a second. All recovered by the end, with right histories and no election. The new build met every goal each time, and the old one missed one once.
+But the new build has less room at this rate: in the median it wrote 30% less during the surge, and took longer to work it off. That was not traced to a fix. Each hold's check of the time is the likeliest.
+
+| | 5306b82 | 159bb1a |
+|---|---|---|
+| Slowest 1% of checkouts before the surge | 374, 280, 263, 308 ms | 323, 357, 294, 419 |
+| Writes a second in the surge, against those at 7,000 operations a second | 0.61, 1.14, 1.27, 1.23 times | 0.94, 0.91, 0.76, 0.51 |
+| Slowest 1% of checkouts from 10 to 30 s after it, against before | **5.7**, 1.0, 1.1, 0.9 times | 2.9, 2.1, 4.6, 3.7 |
+| The same at the end | 1.0, 0.9, 0.9, 1.0 times | 0.9, 0.7, 0.9, 0.7 |
