@@ -169,3 +169,15 @@ Again by somebody who wrote none of it: by reading, and by running the changed b
 | Most proxies, from more than the holder's region, must confirm the time, and no longer half | Stronger, since it assumes less of the clocks. **Less available**, which is the recorded cost of ending a wrong answer ([bug 256](bug-256-half-the-referees-confirm-a-frozen-time.md)) |
 | Bugs 67 and 103 are named beside bug 161, and a running proxy must not be cloned | Newly said there. Both bugs were open and known issues before, and this is no fix of them |
 | "A late fetch brings no key back" names one more test | Stronger |
+
+## A tenth check, from 91d6b2f to 1b9547f9
+Again by somebody who wrote none of it: by reading, and by running the two breakages concerned. **One breakage was no longer caught in a whole cluster.** That was mended.
+
+| Change | Verdict |
+|---|---|
+| The breakage "a procedure that was refused gets no trial" named a unit test in place of its story | **Less was shown.** The unit test catches it, but the story no longer did: without trials its call got through in the 29th of 60 rounds. The breakage now names `TestAProcedureThatDeletesSoonGetsATrial`, which is the same story with 8 rounds. The other two tests stay |
+| `TestATrueLeaderThatGetsASecondCopyOfAnObjectIsReplaced` injects parcels 1 to 10, and not only the first | Justified: a lane ignores a number that it has had. The demand is the same, and the breakage is caught |
+| `TestAWatchOutlivesAHubAndAHolder` loses the holder at six moments | Stricter. The first is the old test |
+| The scenario `recover` reads the voters after its first reads, and not before | As strict: its fault, limits and checks are the same. That a change of voters made it fail at 91d6b2f has not been shown |
+
+In `audit/PROMISES.md` only the results of the last run changed, and no promise or way of checking. `docs/guarantees.md` is unchanged.

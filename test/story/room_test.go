@@ -302,6 +302,15 @@ func TestAProcedureCanDeleteWhileMemoryIsFull(t *testing.T) {
 
 // As TestAProcedureCanDeleteWhileMemoryIsFull, but the same token also keeps making calls that free nothing.
 func TestAProcedureCanDeleteBesideCallsThatAreRefused(t *testing.T) {
+	deleteBesideRefusals(t, 60)
+}
+
+// Within a minute the call may get through by luck. Only a trial lets it through soon.
+func TestAProcedureThatDeletesSoonGetsATrial(t *testing.T) {
+	deleteBesideRefusals(t, 8)
+}
+
+func deleteBesideRefusals(t *testing.T, seconds int) {
 	const source = janitorSource + "\ndef either(objects, args):\n    objects[0].value = None if args == 1 else 5\n"
 	for name, functions := range map[string][2]string{"of another procedure": {"add", "discard"}, "of the same": {"either", "either"}} {
 		t.Run(name, func(t *testing.T) {
@@ -310,7 +319,7 @@ func TestAProcedureCanDeleteBesideCallsThatAreRefused(t *testing.T) {
 				small, large := s.Create("osaka-2"), stock(s, "osaka-2")
 				fillTo(s, follower(s, "osaka-2"), 200)
 				discard := s.Call("janitor", functions[1], large[:1], nil, []byte("1"))
-				for range 60 {
+				for range seconds {
 					for range 37 {
 						s.Submit("osaka-2", s.Call("janitor", functions[0], []object.Key{small}, nil, []byte("2")))
 						s.Advance(27 * time.Millisecond)
@@ -319,7 +328,7 @@ func TestAProcedureCanDeleteBesideCallsThatAreRefused(t *testing.T) {
 						return
 					}
 				}
-				t.Error("a call that frees 256 KiB was refused for a minute")
+				t.Errorf("a call that frees 256 KiB was refused for %d s", seconds)
 			})
 		})
 	}
