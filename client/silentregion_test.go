@@ -57,3 +57,16 @@ func TestALargeWriteGetsPastARegionThatOnlySeemsHealthy(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteGetsPastSixSilentProxies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		urls := []string{"http://silent1", "http://silent2", "http://silent3", "http://silent4", "http://silent5", "http://silent6", "http://up"}
+		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: silentRegion{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Put(t.Context(), "k", 1); err != nil {
+			t.Error(err)
+		}
+	})
+}

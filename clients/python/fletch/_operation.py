@@ -154,8 +154,7 @@ class Operation:
             return now
         for silent in self._under_way:
             silent.avoid()
-        in_order = sorted(self._proxies, key=lambda p: p is not self._preferred)
-        proxy = choose(in_order, lambda p: p not in self._under_way and self._not_before[p] <= now)
+        proxy = choose(self._eligible(now))
         if proxy is None or len(self._under_way) == MAX_UNDER_WAY:
             return now + FIRST_PAUSE / 2
         self._started = True
@@ -166,6 +165,16 @@ class Operation:
             request = replace(request, headers={**request.headers, "Fletch-Last-Resort": "1"})
         threading.Thread(target=self._attempt, args=(proxy, request, self._under_way[proxy]), name="fletch", daemon=True).start()
         return self._next
+
+    def _eligible(self, now: float) -> list[Proxy]:
+        """Where the next attempt may go, the preferred proxy first.
+
+        Only that one is tried twice before all have been tried once: a silent proxy holds an attempt for longer than the others are avoided.
+        """
+        idle = [p for p in self._proxies if p not in self._under_way]
+        if not all(self._pause[p] for p in idle):
+            idle = [p for p in idle if not self._pause[p] or p is self._preferred]
+        return sorted((p for p in idle if self._not_before[p] <= now), key=lambda p: p is not self._preferred)
 
     def _attempt(self, proxy: Proxy, request: Request, line: Line) -> None:
         end = self._tokens.use(lambda token: attempt(proxy, request, token, self._deadline, line))

@@ -1,6 +1,7 @@
 import threading
 import time
 import uuid
+from unittest import mock
 
 from fletch import ProcedureError, Refused, Rejected, Unknown, new_id
 
@@ -20,6 +21,13 @@ class Retries(Case):
     def test_a_timeout_may_be_endless(self):
         slow = self.proxy(lambda request: (time.sleep(0.05), stored(request)))
         self.assertEqual(self.client(slow, timeout=float("inf")).deploy("m", "source"), 7)
+
+    @mock.patch.multiple("fletch._operation", MAX_ATTEMPT=0.5, GRACE=0.5)
+    @mock.patch("fletch._proxies.AVOID_FOR", 0.2)
+    def test_a_write_gets_past_six_silent_proxies(self):
+        silent = [self.proxy(silence) for _ in range(6)]
+        self.assertEqual(self.client(*silent, self.proxy(stored), hedge_after=0.05, timeout=15).put("k", 1), 7)
+        self.assertLess(sum(len(proxy.requests) for proxy in silent), 18)  # six, and copies while the last one answers
 
     def test_every_attempt_has_the_same_id_and_failed_proxies_come_last(self):
         proxies = [self.proxy(hang_up), self.proxy(problem(504, "unknown", "timed_out")), self.proxy(unavailable), self.proxy(stored)]

@@ -25,6 +25,16 @@ async function behindSlowLink(t: TestContext): Promise<Client> {
   return new Client({ urls: [..."abcd"].map((proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`), token: "t", hedgeAfterMs: 100 });
 }
 
+/** Returns a client whose first proxies are silent, and whose last answers at once. */
+async function behindSilentProxies(t: TestContext, silent: number): Promise<Client> {
+  const server = createServer((request, response) => {
+    if (request.url?.startsWith(`/${silent}/`)) request.resume().on("end", () => response.end('{"version":7}'));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  return new Client({ urls: Array.from({ length: silent + 1 }, (_, proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`), token: "t" });
+}
+
 /** Expects a check to fail with this outcome, as long as bug 252 is open. Passing depends on timing, so it is only reported. */
 async function knownBug(t: TestContext, outcome: string, check: () => Promise<void>): Promise<void> {
   try {
@@ -36,7 +46,7 @@ async function knownBug(t: TestContext, outcome: string, check: () => Promise<vo
   }
 }
 
-describe("large transfers", { concurrency: true }, () => {
+describe("slow links and silent proxies", { concurrency: true }, () => {
   test("copies of a large body do not share a slow link for ever", (t) =>
     knownBug(t, "unknown", async () => assert.equal(await (await behindSlowLink(t)).put("k", "x".repeat(200_000)), 7)));
 
@@ -44,12 +54,10 @@ describe("large transfers", { concurrency: true }, () => {
     knownBug(t, "refused", async () => assert.equal((await (await behindSlowLink(t)).get("k"))?.version, 7)));
 
   test("a large write gets past a silent region", async (t) => {
-    const server = createServer((request, response) => {
-      if (request.url?.startsWith("/up/")) request.resume().on("end", () => response.end('{"version":7}'));
-    }).listen(0, "127.0.0.1");
-    await once(server, "listening");
-    t.after(() => server.close().closeAllConnections());
-    const urls = [..."abcde", "up"].map((proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`);
-    assert.equal(await new Client({ urls, token: "t" }).put("k", "x".repeat(200_000)), 7);
+    assert.equal(await (await behindSilentProxies(t, 5)).put("k", "x".repeat(200_000)), 7);
+  });
+
+  test("a write gets past six silent proxies", async (t) => {
+    assert.equal(await (await behindSilentProxies(t, 6)).put("k", 1, { timeoutMs: 45_000 }), 7);
   });
 });
