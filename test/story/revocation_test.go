@@ -232,3 +232,45 @@ func TestAfterAPowerCutNobodyWaitsForAProxyThatNeverStarted(t *testing.T) {
 	s.Advance(5 * time.Second)
 	s.Expect("osaka-1", key, "0")
 }
+
+// The atlas's two voters are one proxy that is up and one that is leaving.
+func TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk(t *testing.T) {
+	t.Parallel()
+	s, hash := story.Sized(t, 3, 2), []byte("hash")
+	up, leaving := s.Machine("tokyo-1"), s.Machine("seoul-1")
+	must := func(v node.CommandResult) {
+		t.Helper()
+		if v.Status != object.Succeeded {
+			t.Fatal(v.Detail)
+		}
+	}
+	must(s.Command(up.Name, atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: hash}}))
+	must(s.Command(up.Name, atlas.Command{Leave: []string{leaving.Name}}))
+	dead := []string{"osaka-1", "osaka-2", "tokyo-2", "seoul-2"}
+	for _, name := range dead {
+		s.Machine(name).Crash()
+	}
+	s.Advance(10 * time.Second)
+	must(s.RecoverAtlas(up.Name, dead...))
+	s.Advance(5 * time.Second)
+	rollBack := up.Backup()
+	must(s.Command(up.Name, atlas.Command{RevokeToken: "leaked"}))
+	leaving.Pause()
+	rollBack()
+	restartAfter(s, time.Second, up)
+
+	if s.Until(20*time.Second, func() bool { return up.Freshness() == node.CaughtUp }) {
+		t.Error("it goes by an atlas that has the revoked token")
+	}
+	var result *node.CommandResult
+	up.CheckToken(hash, func(v node.CommandResult) { result = &v })
+	s.Await("the check of the token", func() bool { return result != nil })
+	if result.Status == object.Succeeded {
+		t.Error("the revoked token may confirm the disk")
+	}
+	leaving.Resume()
+	s.Await("its catching up", func() bool { return up.Freshness() == node.CaughtUp })
+	if slices.ContainsFunc(up.RunningAtlas().Tokens, func(t atlas.Token) bool { return t.Name == "leaked" }) {
+		t.Error("the token is back")
+	}
+}

@@ -30,7 +30,6 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 			s.State = atlas.Open
 		}
 	}
-	next.ResetRoll()
 	layout := newLayout(next)
 	next.FormerVoters = nil
 	next.Voters = layout.atlasVoters(nil)
@@ -49,6 +48,7 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 	if len(next.Voters) == 0 || len(layout.in(next.Proxy(next.Voters[0]).Region, next.Voters)) == len(next.Voters) {
 		return nil, errors.New("the atlas needs proxies in at least two regions")
 	}
+	next.ResetRoll()
 	return next, nil
 }
 
