@@ -222,3 +222,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [268](bug-268-replay-encodes-the-setup.md) | A voter of the atlas encoded the whole setup for each entry that it replayed | fixed |
 | [270](bug-270-six-silent-proxies-hide-the-rest.md) | A client never got past six silent proxies | fixed |
 | [271](bug-271-a-roll-of-one.md) | The only proxy that was up vouched for its own old disk | fixed |
+| [272](bug-272-advice-to-a-cut-off-minority.md) | The advice to a minority that was cut off did not say what was at stake | fixed |
