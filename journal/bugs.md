@@ -223,3 +223,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [270](bug-270-six-silent-proxies-hide-the-rest.md) | A client never got past six silent proxies | fixed |
 | [271](bug-271-a-roll-of-one.md) | The only proxy that was up vouched for its own old disk | fixed |
 | [272](bug-272-advice-to-a-cut-off-minority.md) | The advice to a minority that was cut off did not say what was at stake | fixed |
+| [273](bug-273-safe-to-stop-through-a-balancer.md) | Through a balancer, `safe-to-stop` said yes for another proxy | fixed |

@@ -54,7 +54,7 @@ func withCluster(cmd *cobra.Command, run action) *remote {
 
 func (r *remote) connect() (*client.Client, error) {
 	config := client.Config{Token: os.Getenv("FLETCH_TOKEN"), CAFile: r.trustFile(), Timeout: r.timeout}
-	if urls := cmp.Or(r.urls, os.Getenv("FLETCH_URL")); urls != "" && r.manifest == "" && r.proxy == "" {
+	if urls := r.givenURLs(); urls != "" {
 		config.URLs = strings.Split(urls, ",")
 	} else if r.urls != "" {
 		return nil, errors.New("--url goes with neither --cluster nor --via")
@@ -75,6 +75,14 @@ func (r *remote) connect() (*client.Client, error) {
 		return nil, hinted(errors.New("no token"), "set FLETCH_TOKEN, or give --token-file")
 	}
 	return client.New(config)
+}
+
+// givenURLs is empty if the proxies are to be found in a manifest.
+func (r *remote) givenURLs() string {
+	if r.manifest != "" || r.proxy != "" {
+		return ""
+	}
+	return cmp.Or(r.urls, os.Getenv("FLETCH_URL"))
 }
 
 func (r *remote) readManifest(config *client.Config) error {
@@ -107,7 +115,7 @@ func (r *remote) spell(command string, s *client.Status) string {
 		return addressed && p.URL == url && p.Up || !addressed && p.Name == s.Proxy
 	})
 	var via string
-	switch byManifest := r.manifest != "" || r.proxy != "" || cmp.Or(r.urls, os.Getenv("FLETCH_URL")) == ""; {
+	switch byManifest := r.givenURLs() == ""; {
 	case byManifest && i >= 0:
 		url, via = "", s.Proxies[i].Name
 	case !addressed:

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,6 +36,18 @@ func TestSafeToStopAnswersForNoOtherProxy(t *testing.T) {
 	meant.Pause()
 	defer meant.Resume()
 	admin.types("safe-to-stop --url "+meant.URL+","+other.URL, 1, "one proxy")
+}
+
+func TestSafeToStopThroughABalancerAnswersOnlyForTheProxyThatIsNamed(t *testing.T) {
+	t.Parallel()
+	c := startSmall(t, 3, 1)
+	behind, err := url.Parse(c.Process("tokyo-1").URL)
+	check(t, err)
+	balancer := httptest.NewServer(httputil.NewSingleHostReverseProxy(behind))
+	defer balancer.Close()
+	admin := terminal{t: t, env: []string{"FLETCH_URL=" + balancer.URL, "FLETCH_TOKEN=" + c.Token}}
+	admin.types("safe-to-stop", 1, "may be a balancer")
+	admin.types("safe-to-stop osaka-1", 1, "tokyo-1 has answered")
 }
 
 func TestAnEmptyFilterDropsNoFollowUps(t *testing.T) {
