@@ -106,3 +106,21 @@ func TestARecoveryOfTheAtlasDoesNotOutlastAPauseOfItsProxy(t *testing.T) {
 		})
 	}
 }
+
+func TestAShelfCanBeRecoveredThoughEachVersionOfTheAtlasTakesSeconds(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const at = "virginia-2"
+		shelf := s.Shelf(at)
+		for _, id := range s.Atlas().Voters {
+			s.MachineOf(id).SetDiskDelay(3200 * time.Millisecond)
+		}
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == replica.GroupID(shelf) })
+		s.Advance(time.Minute)
+		var result *node.CommandResult
+		s.Machine(at).Command(atlas.Command{Recover: shelf}, time.Minute, func(v node.CommandResult) { result = &v })
+		s.Await("the command", func() bool { return result != nil })
+		if result.Status != object.Succeeded {
+			t.Fatal(result.Detail)
+		}
+	})
+}
