@@ -225,3 +225,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [272](bug-272-advice-to-a-cut-off-minority.md) | The advice to a minority that was cut off did not say what was at stake | fixed |
 | [273](bug-273-safe-to-stop-through-a-balancer.md) | Through a balancer, `safe-to-stop` said yes for another proxy | fixed |
 | [274](bug-274-a-slow-atlas-refuses-every-recovery.md) | A slow atlas refused every `recover` | fixed |
+| [275](bug-275-a-newcomer-has-unlimited-room.md) | A newcomer was given a shelf that it had no room for | fixed |

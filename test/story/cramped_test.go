@@ -75,3 +75,22 @@ func TestTheStatusSaysWhenALeaveWaitsForRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestANewcomerIsGivenNoShelfBeforeItHasToldItsMemory(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		id, voters := cramp(s)
+		leaver := s.Atlas().Proxy(voters[2].ID())
+		s.Command("frankfurt-1", atlas.Command{Leave: []string{leaver.Name}})
+		s.Advance(10 * time.Second)
+		newcomer := s.Add(s.Atlas().Regions[leaver.Region].Name)
+		newcomer.SetMemory(1 << 20)
+		if s.Until(10*time.Second, func() bool {
+			p := s.Atlas().ProxyNamed(newcomer.Name)
+			return p != nil && slices.Contains(s.Atlas().Shelf(id).Voters, p.ID)
+		}) {
+			t.Fatal("it was given a shelf that it has no room for")
+		}
+		newcomer.SetMemory(1 << 30)
+		s.Await("the end of the leave", func() bool { return s.Atlas().Proxy(leaver.ID).State == atlas.Removed })
+	})
+}
