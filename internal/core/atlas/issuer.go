@@ -43,8 +43,12 @@ func (a *Atlas) Issuer(name string) *Issuer {
 }
 
 // checkNotOvertaken turns down a registration whose fetched keys may be older than the atlas's.
+// A removed issuer leaves no record, so for a new name any change of the list counts.
 func (a *Atlas) checkNotOvertaken(fetched *Issuer) error {
 	old := a.Issuer(fetched.Name)
+	if old == nil && fetched.KeysURL != "" && a.Changed.Issuers > fetched.Changed {
+		return fmt.Errorf("the issuers have changed while the keys of %s were being fetched: ask again", fetched.Name)
+	}
 	if old != nil && fetched.KeysURL != "" && old.Changed > fetched.Changed && !bytes.Equal(old.Keys, fetched.Keys) {
 		return fmt.Errorf("the issuer %s has changed while its keys were being fetched: ask again", fetched.Name)
 	}
@@ -82,6 +86,9 @@ func (a *Atlas) setKeys(fetched *IssuerKeys) error {
 }
 
 func (a *Atlas) removeIssuer(name string) {
+	if a.Issuer(name) != nil {
+		a.Changed.Issuers = a.Version // Stamp comes too late for a registration in this same version
+	}
 	a.Issuers = slices.DeleteFunc(a.Issuers, func(i Issuer) bool { return i.Name == name })
 }
 

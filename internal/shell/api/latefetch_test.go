@@ -51,3 +51,34 @@ func TestARegistrationThatWasOvertakenBringsNoKeyBack(t *testing.T) {
 		must(t, err)
 	}
 }
+
+func TestARegistrationThatWasOvertakenByARemovalBringsNoKeyBack(t *testing.T) {
+	old, err := issuer.NewKey("ES256")
+	must(t, err)
+	newer, err := issuer.NewKey("ES256")
+	must(t, err)
+	h := start(t, Config{})
+	admin := h.client(adminSecret)
+	spec := client.IssuerSpec{Issuer: issuer.ID, Audiences: []string{issuer.Audience}}
+	var fetches atomic.Int32
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if fetches.Add(1) > 1 {
+			_, _ = w.Write(issuer.Publish(newer))
+			return
+		}
+		if _, err := admin.PutIssuer(t.Context(), "login", spec); err != nil {
+			t.Error(err)
+		}
+		if err := admin.RemoveIssuer(t.Context(), "login"); err != nil {
+			t.Error(err)
+		}
+		_, _ = w.Write(issuer.Publish(old))
+	}))
+	t.Cleanup(site.Close)
+	spec.JWKSURL = site.URL
+	if _, err := admin.PutIssuer(t.Context(), "login", spec); err == nil || h.Atlas().Issuer("login") != nil {
+		t.Errorf("the late registration has brought a withdrawn key back, and ends with %v", err)
+	}
+	_, err = admin.PutIssuer(t.Context(), "login", spec)
+	must(t, err)
+}
