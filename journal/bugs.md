@@ -226,4 +226,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [273](bug-273-safe-to-stop-through-a-balancer.md) | Through a balancer, `safe-to-stop` said yes for another proxy | fixed |
 | [274](bug-274-a-slow-atlas-refuses-every-recovery.md) | A slow atlas refused every `recover` | fixed |
 | [275](bug-275-a-newcomer-has-unlimited-room.md) | A newcomer was given a shelf that it had no room for | fixed |
+| [269](bug-269-other-formats-misread.md) | A build with other formats was taken for a peer | fixed |
 | [276](bug-276-late-add-after-a-removal.md) | A late `issuer add` brought a withdrawn key back after the issuer's removal | fixed |

@@ -33,6 +33,10 @@ const (
 	Released Version = 0
 )
 
+// Layout tells apart builds from before the first release, whose formats differ at the same version.
+// It is in the handshake and the data folder. It rises whenever a golden file changes, until Released is 1.
+const Layout = "3"
+
 // Range is the versions at which a build can run. Its encoding never changes.
 type Range struct {
 	Oldest, Newest Version

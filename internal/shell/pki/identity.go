@@ -13,13 +13,14 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
 // The protocols of the peer port, as TLS negotiates them.
 const (
-	PeerProtocol = "fletch-peer/2"
-	JoinProtocol = "fletch-join/2"
+	PeerProtocol = "fletch-peer/" + format.Layout
+	JoinProtocol = "fletch-join/" + format.Layout
 )
 
 // Identity is what a proxy shows to others: its key, and what the authorities have signed for it.

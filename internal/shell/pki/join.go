@@ -75,7 +75,7 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 func sendJoinRequest(ctx context.Context, addr string, config *tls.Config, p joinRequest) (answer joinResponse, err error) {
 	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return answer, err
+		return answer, ExplainHandshake(err)
 	}
 	hangUp := func() { _ = conn.Close() }
 	defer hangUp()

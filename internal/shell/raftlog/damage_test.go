@@ -263,3 +263,9 @@ func TestAStoreOfTheFirstLayoutIsNotCalledCorrupt(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAStoreOfTheSecondLayoutIsRefused(t *testing.T) {
+	if _, err := decodeFormat([]byte("layout 2, cluster version 1, requires 1")); !errors.Is(err, ErrFormat) {
+		t.Error(err)
+	}
+}

@@ -18,9 +18,8 @@ var (
 )
 
 // formatRecord is the value of formatKey: the cluster version of the atlas beside it. It is plain
-// text, so that a build can read it even if it could read nothing else. The layout tells
-// apart builds that had the same cluster version before the first release.
-const formatRecord = "layout 2, cluster version %d, requires %d"
+// text, so that a build can read it even if it could read nothing else.
+const formatRecord = "layout " + format.Layout + ", cluster version %d, requires %d"
 
 func encodeFormat(c format.Cluster) []byte {
 	return fmt.Appendf(nil, formatRecord, c.InUse, c.Required)

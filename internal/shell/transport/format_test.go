@@ -66,3 +66,20 @@ func TestAProxyIsToldThatItsBuildIsTooOld(t *testing.T) {
 		t.Error("it was not told")
 	}
 }
+
+func TestABuildOfAnEarlierLayoutIsNotHeard(t *testing.T) {
+	c := planCluster(t, "a", "a")
+	victim := c.node(1)
+	c.start(victim, c.atlas)
+	for _, protocol := range []string{"fletch-peer/2", "fletch-join/2"} {
+		config := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
+		config.NextProtos = []string{protocol}
+		conn, err := tls.Dial("tcp", victim.addr, config)
+		if err == nil {
+			_ = conn.Close()
+		}
+		if !errors.Is(pki.ExplainHandshake(err), pki.ErrLayout) {
+			t.Errorf("the handshake for %s ends with %v", protocol, err)
+		}
+	}
+}
