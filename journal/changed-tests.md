@@ -181,3 +181,14 @@ Again by somebody who wrote none of it: by reading, and by running the two break
 | The scenario `recover` reads the voters after its first reads, and not before | As strict: its fault, limits and checks are the same. That a change of voters made it fail at 91d6b2f has not been shown |
 
 In `audit/PROMISES.md` only the results of the last run changed, and no promise or way of checking. `docs/guarantees.md` is unchanged.
+
+## An eleventh check, from 1b9547f9 to da49e8e8
+Again by somebody who wrote none of it: by reading, by running the changed breakage, and by running the clients' tests with the undone fix of bug 252 put back. No test is less strict.
+
+| Change | Verdict |
+|---|---|
+| `TestAProcedureCanDeleteBesideCallsThatAreRefused` shares its story with the new `TestAProcedureThatDeletesSoonGetsATrial` | As strict: it has the same load and 60 rounds. The new one allows 8 |
+| The breakage "a procedure that was refused gets no trial" names that story | Stricter. It breaks the same line, and is caught in a whole cluster again. The unit test still runs |
+| The Python and TypeScript tests of [bug 252](bug-252-copies-share-a-slow-link.md) are back | Their steps and bounds are those that were deleted. They show the bug now, and pass with the undone fix. Any other outcome than the bug's fails them. As with `knownbug.MayFail`, a pass is no error, so their marks must be taken off by hand |
+| New tests of [bug 263](bug-263-large-put-fails-with-a-silent-region.md) in all three clients | Stricter. Each fails with the undone fix |
+| TypeScript's test of bug 263 shares its proxies' script with that of bug 270 | As strict: five silent proxies, and the same body and timeout |
