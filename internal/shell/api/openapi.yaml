@@ -306,7 +306,7 @@ paths:
       summary: Describe the cluster (any scope)
       parameters:
         - {name: traffic, in: query, description: Adds the traffic of the last five minutes., schema: {type: boolean}}
-        - {name: local, in: query, description: "Asks no other proxy, and so answers at once, with complete false and no outages. It is for a command's `since` or `run`.", schema: {type: boolean}}
+        - {name: local, in: query, description: "Asks no other proxy, unless for `current`, and has complete false and no outages. It is for a command's `since`, `run` or `outage`.", schema: {type: boolean}}
         - {name: current, in: query, description: "The atlas has every change that was confirmed before the request. A proxy that cannot learn that from the atlas's leader answers 503.", schema: {type: boolean}}
         - {name: restart, in: query, description: "Asks the other voters, so that restart_strands has all that a restart would stop. Leaves out outages.", schema: {type: boolean}}
       responses:
@@ -472,12 +472,13 @@ paths:
           description: The names, with commas between, of all proxies that cannot answer. They are removed.
           schema: {type: string}
         - $ref: "#/components/parameters/Since"
-        - {name: outage, in: query, description: "As that proxy's local status gave it. If it has restarted or heard a leader of the atlas since, the answer is 400. The timeout counts from that status.", schema: {type: string}}
+        - {name: outage, in: query, description: "As that proxy's local status gave it. If it has restarted or heard a leader of the atlas since, or the status was another proxy's, the answer is 400. The timeout counts from that status.", schema: {type: string}}
       responses: *changed
   /v1/proxies/{name}/confirm-disk:
     post:
       operationId: confirmDisk
       summary: Tell a proxy that it runs on its own disk, which has not been restored since its shelves last served. Send this to that proxy (scope admin)
+      description: A new cluster's first proxy waits for this too, after each start until the cluster has been in three regions. Confirm only one copy of its folder.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - name: run
@@ -716,8 +717,9 @@ paths:
       operationId: putIssuer
       summary: Register an issuer, or replace it, on every proxy that is up (scope admin)
       description: |
-        Its keys are fetched now, and the request is refused if that fails. Each of its users gets a rate of 20 and
-        16 connections, unless it says otherwise. No two issuers have the same namespace, so only one can have none.
+        Its keys are fetched now, and the request is refused if that fails. It may also be refused if the issuers change
+        meanwhile: then ask again. Each of its users gets a rate of 20 and 16 connections, unless it says otherwise.
+        No two issuers have the same namespace, so only one can have none.
       parameters: *named
       requestBody:
         required: true
@@ -975,8 +977,9 @@ components:
       name: since
       in: query
       description: |
-        The `atlas_version` of a status that was read just before. The command gets 400 if it would put out a proxy that has joined since, or recover
-        a shelf or an atlas that has changed since. Without it, a request that is held up on its way counts as asked for when it arrives.
+        The `atlas_version` of a status that was read just before: with `current`, or for a recovery of the atlas with `local` alone.
+        The command gets 400 if it would put out a proxy that has joined since, or recover a shelf or an atlas that has changed since.
+        So does the recovery of a shelf if the atlas has elected a leader since. Without it, a request that is held up on its way counts as asked for when it arrives.
       schema: {type: integer}
     KeyInQuery:
       name: key
