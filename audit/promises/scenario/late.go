@@ -140,12 +140,7 @@ func fullSetup(r *Run) {
 	c.mustSettle()
 	code, said := c.Command(c.first(), "backup", r.scratch("backup"))
 	r.Check("BACKUP-4", code == 0, "after many large deploys at once, fletch backup exits with %d: %s", code, said)
-	for n, padding := 0, 200_000; padding > 0; n++ {
-		r.need(n < 200, "the setup does not fill")
-		if c.first().Do("PUT", fmt.Sprint("/v1/procedures/rest", n), "def f(objects, args):\n    pass\n#"+strings.Repeat("x", padding)).Status != 200 {
-			padding /= 4
-		}
-	}
+	c.fillSetup()
 	code, said = c.Command(nil, "token", "recover", "spare", "--data", c.first().Data, "--json")
 	var spare struct{ Secret string }
 	r.need(r.Check("AUTH-8", code == 0, "with a full setup, fletch token recover exits with %d: %s", code, said), "there is no second admin")
@@ -244,5 +239,15 @@ func (c *cluster) carrySlowly(in net.Conn) {
 	buffer := make([]byte, 1000)
 	for n, err := out.Read(buffer); err == nil && c.Sleep(50*time.Millisecond); n, err = out.Read(buffer) {
 		_, _ = in.Write(buffer[:n])
+	}
+}
+
+// fillSetup deploys modules until none fits.
+func (c *cluster) fillSetup() {
+	for n, padding := 0, 200_000; padding > 0; n++ {
+		c.run.need(n < 200, "the setup does not fill")
+		if c.first().Do("PUT", fmt.Sprint("/v1/procedures/rest", n), "def f(objects, args):\n    pass\n#"+strings.Repeat("x", padding)).Status != 200 {
+			padding /= 4
+		}
 	}
 }
