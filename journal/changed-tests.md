@@ -192,3 +192,12 @@ Again by somebody who wrote none of it: by reading, by running the changed break
 | The Python and TypeScript tests of [bug 252](bug-252-copies-share-a-slow-link.md) are back | Their steps and bounds are those that were deleted. They show the bug now, and pass with the undone fix. Any other outcome than the bug's fails them. As with `knownbug.MayFail`, a pass is no error, so their marks must be taken off by hand |
 | New tests of [bug 263](bug-263-large-put-fails-with-a-silent-region.md) in all three clients | Stricter. Each fails with the undone fix |
 | TypeScript's test of bug 263 shares its proxies' script with that of bug 270 | As strict: five silent proxies, and the same body and timeout |
+
+## The scenario `recover`, at 8030be6f
+By somebody who did not write the change, and by reading only. It is as strict as before.
+
+| Change | Verdict |
+|---|---|
+| It chooses its shelf only once the voters have stood for 10 s | Justified: three proxies that are no longer its voters strand nothing, and the checks then blamed a cluster that was right. The cut, the second after the last write, the 12 s, the 2.5 s and every check are the same. The cut now meets a cluster that is at least 10 s older, so it no longer falls into a change of voters by chance. The scenario could not judge that case |
+| It gives no verdict if the voters keep changing for 90 s, or change before the cut | That is no pass: its rows are then `not tried`, and the program exits with 2. Both conditions come before the fault, so they cannot hide what follows it |
+| `full-setup` shares its loop as `fillSetup` | The same steps and bound |
