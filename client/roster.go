@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -16,10 +17,11 @@ type roster struct {
 
 	mu     sync.Mutex
 	failed []time.Time
+	heard  []time.Time // when an answer last began to arrive
 }
 
 func newRoster(urls []string) *roster {
-	return &roster{urls: urls, failed: make([]time.Time, len(urls))}
+	return &roster{urls: urls, failed: make([]time.Time, len(urls)), heard: make([]time.Time, len(urls))}
 }
 
 func (r *roster) avoid(proxy int) {
@@ -28,20 +30,37 @@ func (r *roster) avoid(proxy int) {
 	r.failed[proxy] = time.Now()
 }
 
-// choose returns an eligible proxy that is not being avoided: the one with the preferred URL,
-// or else the first. Failing that, it returns the one whose failure is the oldest.
-func (r *roster) choose(preferred string, eligible func(proxy int) bool) (proxy int, ok bool) {
+func (r *roster) hear(proxy int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if i := slices.Index(r.urls, preferred); i >= 0 && eligible(i) && time.Since(r.failed[i]) > avoidFor {
+	r.heard[proxy] = time.Now()
+}
+
+func (r *roster) heardSince(proxy int, t time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.heard[proxy].After(t)
+}
+
+// losses has the time that one operation or watch has lost at each proxy.
+type losses []time.Duration
+
+// steps counts a loss so coarsely that a prompt failure is none, and any silence is one.
+func (l losses) steps(proxy int) int { return int(l[proxy] / (avoidFor / 2)) }
+
+// choose returns an eligible proxy: the one with the preferred URL, unless that is being avoided, or else
+// the one with the least loss, so that no number of silent proxies hides the rest.
+// Among equals it takes the first that is not being avoided, or else the one whose failure is the oldest.
+func (r *roster) choose(preferred string, own losses, eligible func(proxy int) bool) (proxy int, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	avoided := func(i int) time.Duration { return max(r.failed[i].Add(avoidFor).Sub(now), 0) }
+	if i := slices.Index(r.urls, preferred); i >= 0 && eligible(i) && avoided(i) == 0 {
 		return i, true
 	}
-	for i, failed := range r.failed {
-		switch {
-		case !eligible(i):
-		case time.Since(failed) > avoidFor:
-			return i, true
-		case !ok || failed.Before(r.failed[proxy]):
+	for i := range r.urls {
+		if eligible(i) && (!ok || cmp.Or(cmp.Compare(own.steps(i), own.steps(proxy)), cmp.Compare(avoided(i), avoided(proxy))) < 0) {
 			proxy, ok = i, true
 		}
 	}

@@ -1,11 +1,15 @@
 package client_test
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 )
@@ -62,6 +66,189 @@ func TestAWriteGetsPastSixSilentProxies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		urls := []string{"http://silent1", "http://silent2", "http://silent3", "http://silent4", "http://silent5", "http://silent6", "http://up"}
 		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: silentRegion{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Put(t.Context(), "k", 1); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// behindSilence has some silent proxies, and then one that takes the step.
+type behindSilence struct {
+	silent int
+	up     step
+}
+
+func (b behindSilence) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == "up" {
+		return inMemory(b.up).RoundTrip(r)
+	}
+	return silentRegion{}.RoundTrip(r)
+}
+
+func (b behindSilence) client(t *testing.T, timeout time.Duration) *client.Client {
+	var urls []string
+	for i := range b.silent {
+		urls = append(urls, fmt.Sprint("http://silent", i))
+	}
+	c, err := client.New(client.Config{URLs: append(urls, "http://up"), Token: "t", Transport: b, Timeout: timeout})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestTenSecondsAreEnoughToGetPastASilentRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := (behindSilence{6, succeed}).client(t, 10*time.Second).Put(t.Context(), "k", 1); err != nil {
+			t.Error("put:", err)
+		}
+		if _, err := (behindSilence{3, succeed}).client(t, 10*time.Second).Status(t.Context()); err != nil {
+			t.Error("status:", err)
+		}
+	})
+}
+
+func TestARefusalBehindASilentRegionLeavesAWriteUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := behindSilence{3, unavailable}.client(t, 10*time.Second).Put(t.Context(), "k", 1)
+		if client.OutcomeOf(err) != client.Unknown {
+			t.Error(err)
+		}
+	})
+}
+
+func TestProxiesThatAnswerOthersGetOnlyThreeCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var copies atomic.Int32
+		busy := func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				copies.Add(1)
+				<-r.Context().Done()
+			}
+			unavailable(w, r)
+		}
+		c, err := client.New(client.Config{URLs: strings.Fields("http://a http://b http://c http://d http://e"), Token: "t", Transport: inMemory(busy), Timeout: 10 * time.Second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() { _, _ = c.Get(t.Context(), "other") }()
+		if _, _ = c.Put(t.Context(), "k", 1); copies.Load() != 3 {
+			t.Errorf("it sent %d copies", copies.Load())
+		}
+	})
+}
+
+func TestAWriteReturnsToAProxyBehindSixSilentOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		recovers := func(w http.ResponseWriter, r *http.Request) {
+			[]step{unavailable, succeed}[min(asked.Add(1)-1, 1)](w, r)
+		}
+		if _, err := (behindSilence{6, recovers}).client(t, 2*time.Minute).Put(t.Context(), "k", 1); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAWatchGetsPastASilentRegionAsOftenAsItMust(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		recovers := func(w http.ResponseWriter, r *http.Request) {
+			if asked.Add(1) == 1 {
+				unavailable(w, r)
+				return
+			}
+			_, _ = io.WriteString(w, "event: object\ndata: {\"key\":\"k\",\"version\":7}\n\n")
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for e, err := range (behindSilence{4, recovers}).client(t, 0).Watch(ctx, "k") {
+			if err == nil && e.Version == 7 {
+				return
+			}
+		}
+		t.Error("it got no state")
+	})
+}
+
+func TestAWatchThatWasServedBeginsAgainWithTheNearestProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked string
+		serve := func(w http.ResponseWriter, r *http.Request) {
+			asked += r.URL.Host
+			_, _ = fmt.Fprintf(w, "event: object\ndata: {\"key\":\"k\",\"version\":%d}\n\n", len(asked))
+		}
+		c, err := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c"}, Token: "t", Transport: inMemory(serve)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for e, err := range c.Watch(t.Context(), "k") {
+			if err != nil || e.Version == 4 {
+				break
+			}
+			time.Sleep(time.Minute)
+		}
+		if asked != "abab" {
+			t.Errorf("it asked %s", asked)
+		}
+	})
+}
+
+func TestACommandWithOneAttemptGoesToTheProxyThatAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := (behindSilence{3, succeed}).client(t, 0).CreateToken(t.Context(), client.TokenSpec{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// restarting is a silentRegion whose other proxies refuse everything until some time.
+type restarting time.Time
+
+func (until restarting) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == "up" && time.Now().Before(time.Time(until)) {
+		return inMemory(unavailable).RoundTrip(r)
+	}
+	return silentRegion{}.RoundTrip(r)
+}
+
+func TestARequestReturnsToAProxyThatFailedAtOnceBeforeItHasTriedAllSilentOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connect := func(timeout time.Duration) *client.Client {
+			urls := []string{"http://up"}
+			for i := range 9 {
+				urls = append(urls, fmt.Sprint("http://silent", i))
+			}
+			c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: restarting(time.Now().Add(2 * time.Second)), Timeout: timeout})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return c
+		}
+		if _, err := connect(30*time.Second).Put(t.Context(), "k", 1); err != nil {
+			t.Error("put:", err)
+		}
+		if _, err := connect(10 * time.Second).Status(t.Context()); err != nil {
+			t.Error("status:", err)
+		}
+	})
+}
+
+func TestProxiesThatFailSoonDoNotHideTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Host == "up" {
+				succeed(w, r)
+				return
+			}
+			time.Sleep(900 * time.Millisecond)
+			unavailable(w, r)
+		}
+		urls := strings.Fields("http://a http://b http://c http://d http://e http://f http://g http://up")
+		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: inMemory(answer)})
 		if err != nil {
 			t.Fatal(err)
 		}

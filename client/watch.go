@@ -56,7 +56,7 @@ func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, err
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		w := watch{client: c, names: keys, keys: map[string]*watchedKey{}, patience: firstPatience}
+		w := watch{client: c, names: keys, keys: map[string]*watchedKey{}, patience: firstPatience, losses: make(losses, len(c.proxies.urls))}
 		w.tell = func(e Event) {
 			if ctx.Err() == nil && !yield(e, nil) {
 				cancel()
@@ -78,6 +78,8 @@ type watch struct {
 	keys     map[string]*watchedKey
 	tell     func(Event)
 	patience time.Duration
+	// losses are forgotten once a stream has given the state of every key.
+	losses losses
 	// behind is set from an event that was seconds old when it was read, until a fresh heartbeat.
 	behind bool
 	// leaveAt is when its patience with the present stream ends, if it has a reason to leave.
@@ -110,7 +112,7 @@ func (p *pulse) old() bool { return time.Since(p.at) > watchSilence }
 func (w *watch) run(ctx context.Context) *Error {
 	began := time.Now()
 	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
-		proxy, _ := w.client.proxies.choose("", func(int) bool { return true })
+		proxy, _ := w.client.proxies.choose("", w.losses, func(int) bool { return true })
 		opened := time.Now()
 		end := w.client.tokens.use(ctx, func(token string) result { return w.follow(ctx, w.client.proxies.urls[proxy], token) })
 		if ctx.Err() != nil {
@@ -137,6 +139,9 @@ func (w *watch) run(ctx context.Context) *Error {
 		select {
 		case <-ctx.Done():
 		case <-time.After(backoff(pause, end.err.RetryAfter, 0)):
+		}
+		if !lacksToken(end.err) {
+			w.losses[proxy] += min(time.Since(opened), watchSilence) // a long stream was not all loss
 		}
 	}
 	return nil
@@ -287,6 +292,15 @@ func (w *watch) doubts() bool {
 	return false
 }
 
+func (w *watch) served() bool {
+	for _, key := range w.keys {
+		if !key.stated {
+			return false
+		}
+	}
+	return true
+}
+
 func (w *watch) take(e Event) {
 	key := w.keys[e.Key]
 	if key == nil {
@@ -302,6 +316,9 @@ func (w *watch) take(e Event) {
 		if !key.stated { // a new stream would begin with the same keys again, and might never get to the last
 			key.stated = true
 			w.leaveAt = time.Time{}
+			if w.served() {
+				clear(w.losses)
+			}
 		}
 		if !key.known || key.version != e.Version { // a new stream begins with the present state
 			key.known = true

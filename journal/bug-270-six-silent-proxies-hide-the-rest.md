@@ -10,6 +10,7 @@ Found by: an attempt at [bug 252](bug-252-copies-share-a-slow-link.md)
 So when the second three had failed, the first three were chosen again.
 
 **Fix.** In all three clients, an operation tries every proxy once before it tries any twice. The exception is the preferred one, which gave it a turn or holds its object.
+[Bug 280](bug-280-clients-circle-among-silent-proxies.md) has since replaced that rule.
 
 **Test.** `TestAWriteGetsPastSixSilentProxies`, and its likes in TypeScript and Python.
 

@@ -228,3 +228,8 @@ and the README describes [those that are open](../README.md#known-issues).
 | [275](bug-275-a-newcomer-has-unlimited-room.md) | A newcomer was given a shelf that it had no room for | fixed |
 | [269](bug-269-other-formats-misread.md) | A build with other formats was taken for a peer | fixed |
 | [276](bug-276-late-add-after-a-removal.md) | A late `issuer add` brought a withdrawn key back after the issuer's removal | fixed |
+| [278](bug-278-three-silent-proxies-use-up-a-short-timeout.md) | Three silent proxies used up a short timeout, such as the command line's | fixed |
+| [279](bug-279-a-version-read-as-octal.md) | `--if-version 010` meant version 8 | fixed |
+| [280](bug-280-clients-circle-among-silent-proxies.md) | A watch circled among three silent proxies for ever | fixed |
+| [282](bug-282-a-prompt-failure-waits-behind-silence.md) | A proxy that had failed at once waited behind all silent ones | fixed |
+| [283](bug-283-six-silent-proxies-in-the-second-round.md) | Six silent proxies hid the seventh once it had failed | fixed |

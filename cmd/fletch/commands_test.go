@@ -300,3 +300,24 @@ func TestARemovalThatFindsNoSuchNameHasRemovedNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAVersionIsDecimal(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusBadRequest)
+		_ = json.NewEncoder(w).Encode(map[string]string{
+			"outcome": "refused", "code": "invalid", "detail": "asked for " + strings.Trim(r.Header.Get("If-Match"), `"`) + r.URL.RawQuery,
+		})
+	}))
+	defer server.Close()
+	t.Setenv("FLETCH_URL", server.URL)
+	t.Setenv("FLETCH_TOKEN", "t")
+	for command, says := range map[string]string{
+		"put k 1 --if-version 010":        "asked for 10",
+		"delete k --if-version 010":       "asked for 10",
+		"procedures show m --version 010": "version=10",
+		"procedures rollback m --to 010":  "to=10",
+		"put k 1 --if-version 0x10":       "a decimal number",
+	} {
+		expectRun(t, "", strings.Fields(command), 1, says)
+	}
+}

@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -45,7 +47,7 @@ func addWriteFlags(cmd *cobra.Command, conditional bool) func() []client.Option 
 	priority := cmd.Flags().String("priority", "", "lower the priority under overload to this `level`: normal or low")
 	var version *uint64
 	if conditional {
-		version = cmd.Flags().Uint64("if-version", 0, "only if the key has this `version`; 0 is absent")
+		version = addVersionFlag(cmd, "if-version", "only if the key has this `version`; 0 is absent")
 	}
 	return func() []client.Option {
 		options := []client.Option{client.WithID(*id), client.WithPriority(client.Priority(*priority))}
@@ -54,6 +56,27 @@ func addWriteFlags(cmd *cobra.Command, conditional bool) func() []client.Option 
 		}
 		return options
 	}
+}
+
+// decimal is a flag's number. To pflag's own types, 010 is 8.
+type decimal uint64
+
+func (d *decimal) String() string { return strconv.FormatUint(uint64(*d), 10) }
+func (d *decimal) Type() string   { return "uint64" }
+
+func (d *decimal) Set(text string) error {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return errors.New("a version is a decimal number")
+	}
+	*d = decimal(n)
+	return nil
+}
+
+func addVersionFlag(cmd *cobra.Command, name, usage string) *uint64 {
+	version := new(uint64)
+	cmd.Flags().Var((*decimal)(version), name, usage)
+	return version
 }
 
 // written is the answer to a put or a delete.

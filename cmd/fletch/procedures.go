@@ -62,7 +62,7 @@ func newProceduresShow() *cobra.Command {
   fletch procedures show shop --version 3 | diff - shop.star`,
 		Args: exactly(1),
 	}
-	version := cmd.Flags().Uint64("version", 0, "an earlier version's `number`")
+	version := addVersionFlag(cmd, "version", "an earlier version's `number`")
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		module, err := c.Module(ctx, args[0], *version)
 		if err != nil {
@@ -86,7 +86,7 @@ func newProceduresRollback() *cobra.Command {
   fletch procedures rollback shop --to 3`,
 		Args: exactly(1),
 	}
-	to := cmd.Flags().Uint64("to", 0, "the version's `number` (default: the one before this, so a second rollback undoes the first)")
+	to := addVersionFlag(cmd, "to", "the version's `number` (default: the one before this, so a second rollback undoes the first)")
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) (err error) {
 		current, version := uint64(0), *to
 		if version == 0 {

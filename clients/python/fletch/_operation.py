@@ -8,11 +8,11 @@ from dataclasses import dataclass, field, replace
 
 from . import _clock
 from ._errors import Failure, FletchError, Refused, Unknown
-from ._proxies import Line, Proxy, choose
+from ._proxies import Line, Losses, Proxy, choose
 from ._throttle import TURN_SPREAD, Throttle, names_of
 from ._tokens import Tokens
 
-MAX_UNDER_WAY = 3  # attempts of one operation that are open at once
+MAX_UNDER_WAY = 3  # the number of places for the open attempts of one operation
 # An operation returns to a proxy that failed it after a pause, which doubles.
 FIRST_PAUSE, LONGEST_PAUSE = 0.05, 2.0
 MAX_ATTEMPT = 10.0  # the longest that one proxy is asked to try
@@ -68,6 +68,7 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
         sent_ms = _clock.device_ms()
         connection.request(request.method, proxy.prefix + request.path, request.body, headers)
         response = connection.getresponse()
+        proxy.heard_at = time.monotonic()
         _clock.cluster.learn(response, sent_ms)
         body = response.read()
     except NETWORK_ERRORS as cause:
@@ -96,9 +97,12 @@ class Operation:
         self._request = request
         self._hedge_after = hedge_after
         self._deadline = time.monotonic() + min(timeout, threading.TIMEOUT_MAX / 2)  # a thread cannot wait for any time
+        self._patience = timeout * 2 / 5  # how long an attempt at a silent proxy keeps its place
         self._results: queue.SimpleQueue[tuple[Proxy, bytes | Failure]] = queue.SimpleQueue()
 
         self._under_way: dict[Proxy, Line] = {}
+        self._asked: dict[Proxy, float] = {}
+        self._losses: Losses = dict.fromkeys(proxies, 0.0)
         self._pause = dict.fromkeys(proxies, 0.0)
         self._not_before = dict.fromkeys(proxies, 0.0)
         self._next = 0.0  # no attempt starts earlier
@@ -154,11 +158,12 @@ class Operation:
             return now
         for silent in self._under_way:
             silent.avoid()
-        proxy = choose(self._eligible(now))
-        if proxy is None or len(self._under_way) == MAX_UNDER_WAY:
+        proxy = choose([p for p in self._proxies if p not in self._under_way and self._not_before[p] <= now], self._losses, self._preferred)
+        if proxy is None or self._places_taken(now) >= MAX_UNDER_WAY:
             return now + FIRST_PAUSE / 2
         self._started = True
         self._under_way[proxy] = Line()
+        self._asked[proxy] = now
         self._next = now + max(self._hedge_after, (self._deadline - now) / 3 if self._request.serial else 0)
         request = self._request
         if all(self._pause.values()):  # every proxy has failed it
@@ -166,15 +171,12 @@ class Operation:
         threading.Thread(target=self._attempt, args=(proxy, request, self._under_way[proxy]), name="fletch", daemon=True).start()
         return self._next
 
-    def _eligible(self, now: float) -> list[Proxy]:
-        """Where the next attempt may go, the preferred proxy first.
+    def _places_taken(self, now: float) -> int:
+        """Leaves out an attempt whose proxy has answered nobody for all of the operation's patience, or three silent proxies would use up a short timeout.
 
-        Only that one is tried twice before all have been tried once: a silent proxy holds an attempt for longer than the others are avoided.
+        Such an attempt stays open. A proxy that is only busy answers others, and earns no more copies.
         """
-        idle = [p for p in self._proxies if p not in self._under_way]
-        if not all(self._pause[p] for p in idle):
-            idle = [p for p in idle if not self._pause[p] or p is self._preferred]
-        return sorted((p for p in idle if self._not_before[p] <= now), key=lambda p: p is not self._preferred)
+        return sum(now - self._asked[p] < self._patience or p.heard_at > self._asked[p] for p in self._under_way)
 
     def _attempt(self, proxy: Proxy, request: Request, line: Line) -> None:
         end = self._tokens.use(lambda token: attempt(proxy, request, token, self._deadline, line))
@@ -185,6 +187,7 @@ class Operation:
         self._uncertain |= failure.kind is Unknown
         if not self._hopeless:
             self._last = failure
+        self._losses[proxy] += now - self._asked[proxy]
         self._pause[proxy] = min(max(2 * self._pause[proxy], FIRST_PAUSE), LONGEST_PAUSE)
         self._not_before[proxy] = now + backoff(self._pause[proxy], failure.retry_after, self._deadline - now)
         self._next = now

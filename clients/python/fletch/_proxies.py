@@ -5,7 +5,6 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable
 from urllib.parse import urlsplit
 
 AVOID_FOR = 5.0  # how long a proxy that failed or fell silent comes last
@@ -26,6 +25,7 @@ class Proxy:
         self._idle: list[http.client.HTTPConnection] = []
         self.prefix = self._url.path.rstrip("/")
         self.failed_at = -math.inf
+        self.heard_at = -math.inf  # when an answer last began to arrive
 
     def avoid(self) -> None:
         self.failed_at = time.monotonic()
@@ -67,10 +67,19 @@ def _readable(sock: socket.socket) -> bool:
         return bool(selector.select(0))
 
 
-def choose(proxies: list[Proxy], eligible: Callable[[Proxy], bool] = lambda _: True) -> Proxy | None:
-    """Returns the first eligible proxy that is not being avoided, or else the one whose failure is the oldest."""
+Losses = dict[Proxy, float]  # the time that one operation or watch has lost at each proxy
+
+
+def choose(proxies: list[Proxy], own: Losses, preferred: Proxy | None = None) -> Proxy | None:
+    """Returns the preferred proxy, unless that is being avoided, or else the one with the least loss, so that no number of silent proxies hides the rest.
+
+    Among equals it takes the first that is not being avoided, or else the one whose failure is the oldest.
+    """
     long_ago = time.monotonic() - AVOID_FOR
-    return min(filter(eligible, proxies), key=lambda proxy: max(proxy.failed_at, long_ago), default=None)
+    if preferred in proxies and preferred.failed_at <= long_ago:
+        return preferred
+    step = max(AVOID_FOR / 2, 0.001)  # so coarse that a prompt failure is no loss, and any silence is one
+    return min(proxies, key=lambda proxy: (own[proxy] // step, max(proxy.failed_at, long_ago)), default=None)
 
 
 class Line:

@@ -29,6 +29,15 @@ class Retries(Case):
         self.assertEqual(self.client(*silent, self.proxy(stored), hedge_after=0.05, timeout=15).put("k", 1), 7)
         self.assertLess(sum(len(proxy.requests) for proxy in silent), 18)  # six, and copies while the last one answers
 
+    def test_ten_seconds_are_enough_to_get_past_a_silent_region(self):
+        client = self.client(*(self.proxy(silence) for _ in range(3)), self.proxy(stored), timeout=10)
+        self.assertEqual(client.put("k", 1), 7)
+
+    @mock.patch("fletch._proxies.AVOID_FOR", 0.5)
+    def test_a_write_returns_to_a_proxy_that_failed_at_once_before_it_has_tried_all_silent_ones(self):
+        client = self.client(self.proxy(unavailable, stored), *(self.proxy(silence) for _ in range(9)), timeout=20)
+        self.assertEqual(client.put("k", 1), 7)
+
     def test_every_attempt_has_the_same_id_and_failed_proxies_come_last(self):
         proxies = [self.proxy(hang_up), self.proxy(problem(504, "unknown", "timed_out")), self.proxy(unavailable), self.proxy(stored)]
         client = self.client(self.dead_url(), *proxies, hedge_after=60)

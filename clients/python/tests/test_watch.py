@@ -95,3 +95,13 @@ class Watches(Case):
         source = mock.Mock(side_effect=[OSError("the login service is restarting"), "fresh"])
         with self.client(self.proxy(stream(state(1))), token=source).watch(["k"]) as watch:
             self.assertEqual(next(event for event in watch if event.type == "object"), seen(1))
+
+    @mock.patch("fletch._watch.SILENCE", 0.3)
+    @mock.patch("fletch._proxies.AVOID_FOR", 0.5)
+    def test_a_watch_gets_past_a_silent_region(self):
+        client = self.client(*(self.proxy(silence) for _ in range(4)), self.proxy(stream(state(7))))
+        with client.watch(["k"]) as watch:
+            limit = threading.Timer(30, watch.close)
+            limit.start()
+            self.addCleanup(limit.cancel)
+            self.assertIn(seen(7), watch)

@@ -1,7 +1,8 @@
 import { parseProblem } from "./attempt.js";
 import { fetchAndSetClock } from "./clock.js";
 import { FletchError, type Problem } from "./error.js";
-import { avoidForMs, backoff, permanent, type Proxy } from "./operation.js";
+import { backoff, permanent } from "./operation.js";
+import { choose, lose, type Losses, type Proxy } from "./proxies.js";
 import { lacksToken, noToken, type Tokens } from "./token.js";
 
 /** How long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second. */
@@ -57,6 +58,8 @@ export class Watch<T> {
   readonly #keys: Map<string, WatchedKey>;
   readonly #tokens: Tokens;
   readonly #decode: (text: string) => unknown;
+  /** They are forgotten once a stream has given the state of every key. */
+  readonly #losses: Losses = new Map();
   #patienceMs = firstPatienceMs;
   /** Set from an event that was seconds old when it was read, until a fresh heartbeat. */
   #behind = false;
@@ -74,7 +77,7 @@ export class Watch<T> {
     const began = performance.now();
     for (let pauseMs = firstPauseMs; !signal?.aborted; pauseMs = Math.min(2 * pauseMs, longestPauseMs)) {
       const opened = performance.now();
-      const proxy = this.#choose(opened);
+      const proxy = choose(this.#proxies, this.#losses, opened);
       const { problem } = yield* this.#connect(proxy.url, signal);
       if (signal?.aborted) return;
       const now = performance.now();
@@ -88,12 +91,8 @@ export class Watch<T> {
       if (now - opened > silenceMs) pauseMs = firstPauseMs;
       const binding = this.#proxies.length === 1 || problem.status === 429; // otherwise it speaks for that proxy alone
       await sleep(backoff(pauseMs, binding ? problem.retryAfterMs : 0), signal);
+      if (!lacksToken(problem)) lose(this.#losses, proxy, Math.min(performance.now() - opened, silenceMs)); // a long stream was not all loss
     }
-  }
-
-  /** The first proxy that is not being avoided, or else the one whose failure is the oldest. */
-  #choose(now: number): Proxy {
-    return this.#proxies.find((p) => now - p.failedAt > avoidForMs) ?? this.#proxies.reduce((a, b) => (b.failedAt < a.failedAt ? b : a));
   }
 
   /** Follows a stream, and another if the proxy refuses the token and there is a newer one. */
@@ -180,6 +179,7 @@ export class Watch<T> {
       // A new stream would begin with the same keys again, and might never get to the last.
       key.stated = true;
       this.#leaveAt = Infinity;
+      if ([...this.#keys.values()].every((k) => k.stated)) this.#losses.clear();
     }
     if (type !== "object") {
       key.doubted = type === "stale";

@@ -28,7 +28,8 @@ async function behindSlowLink(t: TestContext): Promise<Client> {
 /** Returns a client whose first proxies are silent, and whose last answers at once. */
 async function behindSilentProxies(t: TestContext, silent: number): Promise<Client> {
   const server = createServer((request, response) => {
-    if (request.url?.startsWith(`/${silent}/`)) request.resume().on("end", () => response.end('{"version":7}'));
+    const answer = request.url?.includes("/watch") ? 'event: object\ndata: {"key":"k","version":7}\n\n' : '{"version":7}';
+    if (request.url?.startsWith(`/${silent}/`)) request.resume().on("end", () => response.end(answer));
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   t.after(() => server.close().closeAllConnections());
@@ -59,5 +60,27 @@ describe("slow links and silent proxies", { concurrency: true }, () => {
 
   test("a write gets past six silent proxies", async (t) => {
     assert.equal(await (await behindSilentProxies(t, 6)).put("k", 1, { timeoutMs: 45_000 }), 7);
+  });
+
+  test("twelve seconds are enough to get past a silent region", async (t) => {
+    assert.equal(await (await behindSilentProxies(t, 3)).put("k", 1, { timeoutMs: 12_000 }), 7);
+  });
+
+  test("a write returns to a proxy that failed at once before it has tried all silent ones", async (t) => {
+    let asked = 0;
+    const server = createServer((request, response) => {
+      if (request.url?.startsWith("/0/")) response.writeHead(asked++ === 0 ? 503 : 200).end('{"version":7}');
+    }).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    t.after(() => server.close().closeAllConnections());
+    const urls = Array.from({ length: 10 }, (_, proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`);
+    assert.equal(await new Client({ urls, token: "t" }).put("k", 1), 7);
+  });
+
+  test("a watch gets past a silent region", async (t) => {
+    for await (const event of (await behindSilentProxies(t, 4)).watch(["k"], { signal: AbortSignal.timeout(45_000) })) {
+      if (event.type === "object") return;
+    }
+    assert.fail("it got no state");
   });
 });
