@@ -1,6 +1,6 @@
 # Bug 191: strangers from many addresses kept new clients out
 
-Known issue: A flood of TLS connections from more than about 16,000 addresses (in IPv6, networks of /64) gets most new connections at that proxy closed, the operator's too. One from fewer does so only for its first seconds. Connections that have shown a token are not affected.
+Known issue: A flood of TLS connections from more than about 16,000 addresses (in IPv6, networks of /64) gets most new connections at that proxy closed, the operator's too. One from fewer does so only for its first seconds. Connections that have shown a token are not affected. At the peer port, a flood from hundreds of addresses can keep a distant new proxy from joining while it lasts.
 
 State: open
 

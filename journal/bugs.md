@@ -233,3 +233,8 @@ and the README describes [those that are open](../README.md#known-issues).
 | [280](bug-280-clients-circle-among-silent-proxies.md) | A watch circled among three silent proxies for ever | fixed |
 | [282](bug-282-a-prompt-failure-waits-behind-silence.md) | A proxy that had failed at once waited behind all silent ones | fixed |
 | [283](bug-283-six-silent-proxies-in-the-second-round.md) | Six silent proxies hid the seventh once it had failed | fixed |
+| [284](bug-284-late-add-over-another-issuer.md) | A late `issuer add` in place of another issuer brought a withdrawn key back | fixed |
+| [285](bug-285-strangers-keep-far-proxies-apart.md) | Silent strangers at the peer port kept far proxies from linking | fixed |
+| [286](bug-286-retried-add-names-other-keys.md) | A retried `issuer add` named keys that were not stored | fixed |
+| [288](bug-288-certificates-fill-memory.md) | Strangers' certificates at the peer port filled a proxy's memory | fixed |
+| [291](bug-291-safe-to-stop-with-a-shared-url.md) | `safe-to-stop` said yes for another proxy that advertised the same URL | fixed |

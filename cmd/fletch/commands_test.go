@@ -321,3 +321,14 @@ func TestAVersionIsDecimal(t *testing.T) {
 		expectRun(t, "", strings.Fields(command), 1, says)
 	}
 }
+
+func TestSafeToStopTakesAURLThatSeveralProxiesAdvertiseForABalancer(t *testing.T) {
+	const url = "https://fletch.example"
+	status := &client.Status{Proxy: "seoul-1", Proxies: []client.ProxyStatus{{Name: "osaka-1", URL: url}, {Name: "seoul-1", URL: url}}}
+	if checkAnswerer(status, url, nil) == nil {
+		t.Error("seoul-1 may answer for osaka-1")
+	}
+	if err := checkAnswerer(status, url, []string{"seoul-1"}); err != nil {
+		t.Error(err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
@@ -156,6 +157,35 @@ func TestARepeatSucceedsThoughTheSetupIsFullAndTheIssuerDown(t *testing.T) {
 		if other := put(path, body, client.NewID()); other.status != http.StatusBadRequest {
 			t.Errorf("%s with another ID is told %s", path, other.body)
 		}
+	}
+}
+
+func TestARegistrationWhoseOtherAttemptCameFirstNamesTheStoredKeys(t *testing.T) {
+	t.Parallel()
+	c := startSmall(t, 3, 1)
+	stored, err := issuer.NewKey("EdDSA")
+	check(t, err)
+	other, err := issuer.NewKey("EdDSA")
+	check(t, err)
+	var register func() answer
+	var fetches atomic.Int32
+	first := make(chan answer, 1)
+	login := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if fetches.Add(1) > 1 {
+			_, _ = w.Write(issuer.Publish(stored))
+			return
+		}
+		first <- register()
+		_, _ = w.Write(issuer.Publish(other))
+	}))
+	defer login.Close()
+	id, spec := client.NewID(), `{"issuer": "i", "audiences": ["a"], "jwks_url": "`+login.URL+`"}`
+	register = func() answer {
+		return send(t, c.Token, "PUT", c.Process("osaka-1").URL+"/v1/issuers/i", spec, "Idempotency-Key", id)
+	}
+	c.settle()
+	if second, first := register(), <-first; first.status != http.StatusOK || second.body != first.body {
+		t.Errorf("the attempt that took effect was told %s, and the other %s", first.body, second.body)
 	}
 }
 

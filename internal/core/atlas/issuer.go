@@ -43,10 +43,10 @@ func (a *Atlas) Issuer(name string) *Issuer {
 }
 
 // checkNotOvertaken turns down a registration whose fetched keys may be older than the atlas's.
-// A removed issuer leaves no record, so for a new name any change of the list counts.
+// A removed issuer leaves no record, so unless the name is this issuer's already, any change of the list counts.
 func (a *Atlas) checkNotOvertaken(fetched *Issuer) error {
 	old := a.Issuer(fetched.Name)
-	if old == nil && fetched.KeysURL != "" && a.Changed.Issuers > fetched.Changed {
+	if (old == nil || old.ID != fetched.ID) && fetched.KeysURL != "" && a.Changed.Issuers > fetched.Changed {
 		return fmt.Errorf("the issuers have changed while the keys of %s were being fetched: ask again", fetched.Name)
 	}
 	if old != nil && fetched.KeysURL != "" && old.Changed > fetched.Changed && !bytes.Equal(old.Keys, fetched.Keys) {

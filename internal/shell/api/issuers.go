@@ -61,10 +61,16 @@ func (s *adminHandlers) putIssuer(x *exchange) *problem {
 		return invalid.because("cannot get the issuer's keys: %v", err)
 	}
 	x.timeout = x.left(began)
-	if _, p := s.command(x, atlas.Command{PutIssuer: issuer}, "register issuer", issuer.Name); p != nil {
+	result, p := s.command(x, atlas.Command{PutIssuer: issuer}, "register issuer", issuer.Name)
+	if p != nil {
 		return p
 	}
-	return x.answerWith(describeIssuer(issuer))
+	registered := *issuer
+	registered.Keys = nil // another attempt may have come first, with other keys
+	if stored := result.Atlas.Issuer(issuer.Name); stored != nil {
+		registered.Keys = stored.Keys
+	}
+	return x.answerWith(describeIssuer(&registered))
 }
 
 func checkIssuer(name string, spec *client.IssuerSpec) *problem {

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/halden-market/fletch/internal/shell/source"
 )
 
 // acceptsPerTurn take about half a burst.
@@ -56,7 +58,7 @@ func (l peerPort) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &peerSocket{socket: socket{Conn: raw}}
-	c.account = account{throttle: l.throttle, closed: make(chan struct{}), caller: caller{address: addressOf(raw)}, timed: true}
+	c.account = account{throttle: l.throttle, closed: make(chan struct{}), caller: caller{address: source.Of(raw)}, timed: true}
 	return c, nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/halden-market/fletch/internal/shell/source"
 )
 
 const (
@@ -40,7 +42,9 @@ type registry struct {
 	queues    [classes]list.List // oldest first
 	addresses ledger[*conn]      // of the class anonymous
 	callers   ledger[*conn]      // of the others
-	suspects  suspects
+	// suspects are the addresses whose latest connection ended without a token, while strangers were many.
+	// Their connections look like anybody's until they end, so only this tells a flood from a rush.
+	suspects  source.Set
 	suspected list.List // the anonymous connections that came from suspects, oldest first
 }
 
@@ -84,7 +88,7 @@ func (r *registry) admit(c *conn) bool {
 		r.evicted.Add(1)
 	}
 	r.enter(c, owner{name: c.address.String()}, anonymous)
-	if r.suspects.has(c.address) {
+	if r.suspects.Has(c.address) {
 		c.place.suspected = r.suspected.PushBack(c)
 	}
 	return true
@@ -101,7 +105,7 @@ func (r *registry) victim() *conn {
 // clients each would otherwise be closed for the next, and none would get to show a token.
 // But a suspect's gives way to anybody else's, or a flood from many addresses would be spared too.
 func (r *registry) strangerToReplace(newcomer *conn) *conn {
-	if oldest := r.oldestSuspected(); oldest != nil && !r.suspects.has(newcomer.address) {
+	if oldest := r.oldestSuspected(); oldest != nil && !r.suspects.Has(newcomer.address) {
 		return oldest
 	}
 	c := r.victimIn(&r.addresses, anonymous)
@@ -149,7 +153,7 @@ func (r *registry) claim(c *conn, by credential) bool {
 		return true
 	}
 	if c.place.class == anonymous {
-		r.suspects.forgive(c.address)
+		r.suspects.Remove(c.address)
 	}
 	o, limit := by.owner(), by.token.Connections
 	if r.callers.shareOf(o) != c.place.share {
@@ -237,7 +241,7 @@ func (r *registry) drop(c *conn) {
 // suspect notes a connection that ends without a token, except in quiet times, when a health check harms nobody.
 func (r *registry) suspect(c *conn) {
 	if r.strangers != 0 && r.addresses.total() > r.strangers/2 {
-		r.suspects.add(c.address)
+		r.suspects.Add(c.address)
 	}
 }
 
@@ -245,7 +249,7 @@ func (r *registry) suspect(c *conn) {
 func (r *registry) oldestSuspected() *conn {
 	for r.suspected.Len() > 0 {
 		c := r.suspected.Front().Value.(*conn)
-		if r.suspects.has(c.address) {
+		if r.suspects.Has(c.address) {
 			return c
 		}
 		r.unlistSuspected(c)

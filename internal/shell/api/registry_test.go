@@ -92,16 +92,16 @@ func TestAFloodFromEverNewAddressesShutsNoNewcomerOut(t *testing.T) {
 func TestAnAddressIsSuspectFromAWastedConnectionUntilItShowsAToken(t *testing.T) {
 	r, now := &registry{limit: 1000, strangers: 4}, time.Now()
 	c := knock(r, 1, now)
-	if r.close(c); r.suspects.has(c.address) {
+	if r.close(c); r.suspects.Has(c.address) {
 		t.Error("it is suspect though there was plenty of room")
 	}
 	knock(r, 2, now)
 	knock(r, 3, now)
-	if r.close(knock(r, 1, now)); !r.suspects.has(c.address) {
+	if r.close(knock(r, 1, now)); !r.suspects.Has(c.address) {
 		t.Error("it is not suspect")
 	}
 	knock(r, 1, now)
-	if r.claim(knock(r, 1, now), credential{token: &atlas.Token{Name: "shop"}}); r.suspects.has(c.address) || r.oldestSuspected() != nil {
+	if r.claim(knock(r, 1, now), credential{token: &atlas.Token{Name: "shop"}}); r.suspects.Has(c.address) || r.oldestSuspected() != nil {
 		t.Error("it is still suspect")
 	}
 }

@@ -104,9 +104,25 @@ func (i *Identity) PeerConfig() *tls.Config {
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 
+		VerifyPeerCertificate: checkChainSize,
+
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
+}
+
+// largestChain is twice what a member shows during a rotation. Parsed, a certificate may take 70 times its size.
+const largestChain = 4 << 10
+
+func checkChainSize(chain [][]byte, _ [][]*x509.Certificate) error {
+	size := 0
+	for _, der := range chain {
+		size += len(der)
+	}
+	if size > largestChain {
+		return errors.New("its certificates are too large for a proxy's")
+	}
+	return nil
 }
 
 // Standing is what an atlas says of the other end of a connection.

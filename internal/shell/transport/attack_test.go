@@ -2,12 +2,19 @@ package transport
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
+	"net/netip"
+	"net/url"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,5 +168,78 @@ func TestFullLimiterEvictsTheGreediestHost(t *testing.T) {
 	}
 	if honest.closed || !first.closed {
 		t.Errorf("evicted: the honest host %v, the greedy one %v", honest.closed, first.closed)
+	}
+}
+
+func TestAFloodFromManyAddressesEvictsNeitherAMemberNorANewcomer(t *testing.T) {
+	ipv4 := func(i int) net.IP { return net.IPv4(10, 0, byte(i>>8), byte(i)) }
+	for name, c := range map[string]struct {
+		address     func(i int) net.IP
+		onlyMembers bool
+	}{
+		"of one IPv6 network": {address: func(i int) net.IP { return net.IP{0: 0x20, 14: byte(i >> 8), 15: byte(i)} }},
+		"that come again":     {address: func(i int) net.IP { return ipv4(i % 200) }},
+		"that are ever new":   {address: ipv4, onlyMembers: true},
+	} {
+		b := handshakeLimiter{limit: 64}
+		member, newcomer := &remote{ip: net.IPv4(192, 0, 2, 1)}, &remote{ip: net.IPv4(192, 0, 2, 2)}
+		b.favour(member)
+		for i := range 2000 {
+			if i == 1000 {
+				b.enter(member)
+				b.enter(newcomer)
+			}
+			b.enter(&remote{ip: c.address(i)})
+		}
+		if member.closed || newcomer.closed && !c.onlyMembers {
+			t.Errorf("evicted by addresses %s: the member %v, the newcomer %v", name, member.closed, newcomer.closed)
+		}
+	}
+}
+
+func TestAFloodFromAMembersAddressEvictsNobodyElse(t *testing.T) {
+	b := handshakeLimiter{limit: 64}
+	member, newcomer := &remote{ip: net.IPv4(192, 0, 2, 1)}, &remote{ip: net.IPv4(192, 0, 2, 2)}
+	b.favour(member)
+	b.enter(newcomer)
+	for range 1000 {
+		b.enter(&remote{ip: member.ip})
+	}
+	if newcomer.closed {
+		t.Error("the newcomer was evicted")
+	}
+}
+
+func TestBothEndsOfALinkKnowAMembersAddress(t *testing.T) {
+	c := planCluster(t, "a", "b")
+	dialed, dialer := c.node(1), c.node(2)
+	c.edit(func(a *atlas.Atlas) { a.Proxies[1].Addr = "127.0.0.1:1" })
+	c.start(dialed, c.atlas)
+	c.start(dialer, c.atlas)
+	c.reach(dialer, dialed, 1)
+	for i, b := range []*handshakeLimiter{dialed.acceptor.limiter, dialer.acceptor.limiter} {
+		b.mu.Lock()
+		if !b.members.Has(netip.MustParsePrefix("127.0.0.1/32")) {
+			t.Errorf("proxy %d does not", i+1)
+		}
+		b.mu.Unlock()
+	}
+}
+
+func TestAStrangersLargeCertificateIsNotKept(t *testing.T) {
+	c := planCluster(t, "a", "a")
+	victim := c.node(1)
+	c.start(victim, c.atlas)
+	public, private, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{URIs: slices.Repeat([]*url.URL{{}}, 8500)}
+	der := must(x509.CreateCertificate(rand.Reader, template, template, public, private))
+	conn := must(tls.Dial("tcp", victim.addr, &tls.Config{
+		InsecureSkipVerify: true, NextProtos: []string{pki.JoinProtocol},
+		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
+	}))
+	defer func() { _ = conn.Close() }()
+	_ = conn.SetDeadline(time.Now().Add(timeout))
+	if _, err := conn.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "bad certificate") {
+		t.Errorf("the handshake was not refused, and the connection ended with %v", err)
 	}
 }

@@ -2,46 +2,60 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
+
+	"github.com/halden-market/fletch/internal/shell/source"
 )
 
 // maxHandshakes is enough for a whole fleet to connect at once. Package api leaves
 // open files for this many.
 const maxHandshakes = 1024
 
+// reputation is how many handshakes an address's past counts for, or against. It is
+// small, so that even a member's address cannot take the port.
+const reputation = 8
+
 // handshakeLimiter bounds the connections that have not yet proved anything. When it is
-// full, the host with the most of them loses its oldest: turning newcomers away
+// full, the address with the most of them loses its oldest: turning newcomers away
 // instead would let anyone lock the port by opening connections and stalling.
+// A flood may have just one from each address, so an address's past counts too.
 type handshakeLimiter struct {
 	limit int // lowers maxHandshakes, unless it is 0
 
-	mu      sync.Mutex
-	pending []handshake // oldest first
-	byHost  map[string]int
+	mu        sync.Mutex
+	pending   []handshake // oldest first
+	byAddress map[netip.Prefix]*share
+	members   source.Set // where members have been dialed, or have come from
+	suspects  source.Set // others that have come while over half of the places were taken
 }
 
 type handshake struct {
-	conn net.Conn
-	host string
+	conn  net.Conn
+	share *share
 }
+
+// share is what one address has under way.
+type share struct {
+	address    netip.Prefix
+	handshakes int
+	past       int // counts like so many more
+}
+
+func (s *share) blame() int { return s.handshakes + s.past }
 
 // enter counts a connection until leave is called, which may happen more than once.
 func (b *handshakeLimiter) enter(conn net.Conn) (leave func()) {
-	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.pending) == maxHandshakes || b.limit > 0 && len(b.pending) == b.limit {
-		evicted := slices.MaxFunc(b.pending, func(x, y handshake) int { return b.byHost[x.host] - b.byHost[y.host] })
+	if len(b.pending) == b.places() {
+		evicted := slices.MaxFunc(b.pending, func(x, y handshake) int { return x.share.blame() - y.share.blame() })
 		b.remove(evicted)
 		_ = evicted.conn.Close()
 	}
-	if b.byHost == nil {
-		b.byHost = map[string]int{}
-	}
-	g := handshake{conn, host}
+	g := handshake{conn, b.charge(source.Of(conn))}
 	b.pending = append(b.pending, g)
-	b.byHost[host]++
 	return func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -49,12 +63,48 @@ func (b *handshakeLimiter) enter(conn net.Conn) (leave func()) {
 	}
 }
 
+// charge counts one more handshake against an address.
+func (b *handshakeLimiter) charge(address netip.Prefix) *share {
+	if b.byAddress == nil {
+		b.byAddress = map[netip.Prefix]*share{}
+	}
+	s := b.byAddress[address]
+	if s == nil {
+		s = &share{address: address}
+		b.byAddress[address] = s
+	}
+	s.handshakes++
+	switch {
+	case b.members.Has(address):
+		s.past = -reputation
+	case b.suspects.Has(address):
+		s.past = reputation
+	case len(b.pending) > b.places()/2:
+		b.suspects.Add(address)
+	}
+	return s
+}
+
+// favour notes that a member is at the other end of a connection.
+func (b *handshakeLimiter) favour(conn net.Conn) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.members.Add(source.Of(conn))
+}
+
+func (b *handshakeLimiter) places() int {
+	if b.limit > 0 {
+		return min(b.limit, maxHandshakes)
+	}
+	return maxHandshakes
+}
+
 func (b *handshakeLimiter) remove(g handshake) {
 	if i := slices.Index(b.pending, g); i >= 0 {
 		b.pending = slices.Delete(b.pending, i, i+1)
-		b.byHost[g.host]--
-		if b.byHost[g.host] == 0 {
-			delete(b.byHost, g.host)
+		g.share.handshakes--
+		if g.share.handshakes == 0 {
+			delete(b.byAddress, g.share.address)
 		}
 	}
 }
