@@ -238,3 +238,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [286](bug-286-retried-add-names-other-keys.md) | A retried `issuer add` named keys that were not stored | fixed |
 | [288](bug-288-certificates-fill-memory.md) | Strangers' certificates at the peer port filled a proxy's memory | fixed |
 | [291](bug-291-safe-to-stop-with-a-shared-url.md) | `safe-to-stop` said yes for another proxy that advertised the same URL | fixed |
+| [281](bug-281-tiny-objects-in-bulk-go-beyond-memory.md) | An import of tiny objects, or a retirement after it, took proxies beyond `--memory` | fixed |

@@ -97,3 +97,14 @@ func TestARetiringShelfWaitsForItsForwardsToBeDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestARetiringShelfGivesNoMoreObjectsThanItHasRoomForForwards(t *testing.T) {
+	const room = 100
+	r := lead(crowded(t, 10*room, retiringForwards-room), 1)
+	self := r.env.View.Shelf(here)
+	self.State, self.Successor = atlas.Retiring, halfway
+	r.maintenance.retire()
+	if given := 10*room - r.Draft.Objects.Len(); given != room {
+		t.Errorf("with room for %d forwards it gives %d objects", room, given)
+	}
+}

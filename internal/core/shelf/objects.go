@@ -24,6 +24,8 @@ type Objects struct {
 	// Pack goes round the ring, as a clock's hand does.
 	ring []*unpacked
 	hand int
+	// added counts the objects that have come since the last Pack.
+	added int
 
 	// committed is set in a draft, to the objects of the state that it runs ahead of.
 	committed *Objects
@@ -38,12 +40,15 @@ type unpacked struct {
 }
 
 const (
-	// callsPerLap is the fewest calls of Pack that take the hand once round the ring.
+	// callsPerLap is the fewest calls of Pack that take the hand once round the ring, unless a crowd is growing.
 	callsPerLap = 20
 	// What a busy shelf packs, it soon unpacks again. So the hand takes only usualSteps in a call, which
 	// bounds that waste, unless the ring has more than crowd objects, which bounds the memory.
 	usualSteps, mostSteps = 64, 2048
 	crowd                 = 16 << 10
+	// An unpacked object takes more than it is counted as, and a restore or a retiring shelf brings them faster
+	// than mostSteps can pack. So each that joins a crowd pays for the steps that it takes to pack one.
+	stepsToPack = 2
 	// Packing copies an object, so one that has changed must have been idle for a lap, and for
 	// another for each bytesPerLap of its size. That bounds the copying, however objects are used.
 	bytesPerLap = 1 << 10
@@ -154,6 +159,7 @@ func (t *Objects) add(o *object.Object) {
 	u := &unpacked{Object: *o}
 	u.Receipts = slices.Clip(u.Receipts)
 	t.link(u)
+	t.added++
 }
 
 // remove takes away an object that is here.
@@ -178,8 +184,11 @@ func (t *Objects) unlink(u *unpacked) {
 // Pack packs some of the objects that have fallen idle. Call it callsPerLap times a second, and
 // only where nobody is holding a result of Get.
 func (t *Objects) Pack() {
-	hurry := max(len(t.ring)-crowd, 0) / callsPerLap
-	for range min((len(t.ring)+callsPerLap-1)/callsPerLap, usualSteps+hurry, mostSteps) {
+	excess := max(len(t.ring)-crowd, 0)
+	steps := min((len(t.ring)+callsPerLap-1)/callsPerLap, usualSteps+excess/callsPerLap, mostSteps)
+	owed := stepsToPack * min(t.added, excess)
+	t.added = 0
+	for step := 0; step < steps || step < owed && len(t.ring) > crowd; step++ {
 		// The hand goes downwards, so the one that takes a packed object's place has had its turn.
 		if t.hand == 0 || t.hand > len(t.ring) {
 			t.hand = len(t.ring)
@@ -236,6 +245,7 @@ func (t *Objects) draft() *Objects {
 	for _, u := range t.ring {
 		draft.add(&u.Object)
 	}
+	draft.added = t.added
 	return draft
 }
 

@@ -126,6 +126,26 @@ func TestTheBudgetCountsWhatIdleObjectsTakeEvenWithADraft(t *testing.T) {
 	runtime.KeepAlive(draft)
 }
 
+func TestObjectsArePackedAsFastAsTheyCome(t *testing.T) {
+	const count, eachTick, mostUnpacked = 100_000, 5000, 30_000
+	name := func(n int) object.Key { return object.Key(fmt.Sprintf("%x@osaka", n)) }
+	s, unpacked := withBuckets(), 0
+	for n := range count {
+		arrive(s, &object.Object{Key: name(n), Value: []byte("1")})
+		if (n+1)%eachTick == 0 {
+			s.Objects.Pack()
+		}
+	}
+	for n := range count {
+		if !isPacked(s, name(n)) {
+			unpacked++
+		}
+	}
+	if unpacked > mostUnpacked {
+		t.Errorf("%d of %d are unpacked", unpacked, count)
+	}
+}
+
 func TestLookingForAPackedObjectCopiesNothing(t *testing.T) {
 	s := withBuckets()
 	apply(s, shelf.Change{Allocate: key}, write(key, make([]byte, 1000), 1))

@@ -15,7 +15,9 @@ import (
 
 const (
 	// batchBytes keeps a batch from holding up the links that it shares with the logs.
-	batchBytes    = 256 << 10
+	batchBytes = 256 << 10
+	// batchLines bounds the memory that tiny objects take on their way, which is many times their lines.
+	batchLines    = 1024
 	batchesAtOnce = 16
 	// newsTime is ample for every shelf to report to the atlas.
 	newsTime = 10 * time.Second
@@ -103,7 +105,7 @@ func (s *Source) load(ctx context.Context, c *client.Client, options RestoreOpti
 		})
 	}
 	reading := s.eachLine(ctx, func(line []byte) error {
-		if lines > 0 && len(batch)+len(line) > batchBytes {
+		if lines == batchLines || lines > 0 && len(batch)+len(line) > batchBytes {
 			flush()
 		}
 		batch = append(append(batch, line...), '\n')

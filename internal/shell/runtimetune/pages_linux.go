@@ -6,6 +6,7 @@ import (
 	"os"
 	"reflect"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +27,14 @@ const rest = 20
 
 // enlarge deals with what has been mapped since the last call. Where the kernel
 // declines, nothing changes.
-func (p *pages) enlarge() {
+//
+// Go keeps to its limit by giving back small pages, which the kernel fills in again to make huge
+// ones. So all that Go has ever mapped may be resident, and once that is over the limit, the asking ends.
+func (p *pages) enlarge(limit uint64) {
+	if mapped() > limit {
+		p.withdraw()
+		return
+	}
 	for _, at := range p.fresh() {
 		BorrowProc() // but not for the rests, since all work costs more on two processors
 		began := time.Now()
@@ -36,6 +44,21 @@ func (p *pages) enlarge() {
 		ReturnProc()
 		time.Sleep(min(rest*took, 10*time.Second))
 	}
+}
+
+// mapped includes what Go has given back, so it does not shrink.
+func mapped() uint64 {
+	total := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
+	metrics.Read(total)
+	return total[0].Value.Uint64()
+}
+
+// withdraw takes back all requests. A huge page stays one until Go gives back a part of it.
+func (p *pages) withdraw() {
+	for at := range p.asked {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_NOHUGEPAGE)
+	}
+	clear(p.asked)
 }
 
 // fresh lists the heap's huge pages that no earlier call has.

@@ -4,7 +4,7 @@ package runtimetune
 
 type pages struct{}
 
-func (pages) enlarge() {}
+func (pages) enlarge(uint64) {}
 
 // ReserveHugePages does nothing here.
 func ReserveHugePages(int) {}

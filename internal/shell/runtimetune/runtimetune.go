@@ -156,7 +156,7 @@ func newCollector() *collector {
 	go func() {
 		var heap pages
 		for range collected {
-			heap.enlarge()
+			heap.enlarge(c.limit)
 		}
 	}()
 	return c
