@@ -14,4 +14,4 @@ Found by: the story for [bug 251](bug-251-leave-waits-for-room-in-silence.md)
 
 **Cost.** Such changes begin up to 3 s later after the atlas has elected a leader.
 
-**Not changed.** A shelf that has no holder for those 3 s is planned without its size, until it has one or is stranded.
+**Not changed.** A shelf that has no holder for those 3 s is planned without its size, until it has one or is stranded. [Bug 292](bug-292-a-successor-without-room.md) ended that for successors.

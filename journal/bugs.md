@@ -239,3 +239,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [288](bug-288-certificates-fill-memory.md) | Strangers' certificates at the peer port filled a proxy's memory | fixed |
 | [291](bug-291-safe-to-stop-with-a-shared-url.md) | `safe-to-stop` said yes for another proxy that advertised the same URL | fixed |
 | [281](bug-281-tiny-objects-in-bulk-go-beyond-memory.md) | An import of tiny objects, or a retirement after it, took proxies beyond `--memory` | fixed |
+| [287](bug-287-a-newcomer-adopts-without-room.md) | A newcomer adopted a shelf that it had no room for | fixed |
+| [292](bug-292-a-successor-without-room.md) | A stranded shelf was retired onto proxies without room | fixed |

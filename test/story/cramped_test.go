@@ -94,3 +94,50 @@ func TestANewcomerIsGivenNoShelfBeforeItHasToldItsMemory(t *testing.T) {
 		s.Await("the end of the leave", func() bool { return s.Atlas().Proxy(leaver.ID).State == atlas.Removed })
 	})
 }
+
+// votesIn reports whether a machine is planned as a voter of a shelf.
+func votesIn(s *story.Stage, m *sim.Machine, id object.ShelfID) bool {
+	p := s.Atlas().ProxyNamed(m.Name)
+	return p != nil && slices.Contains(s.Atlas().Shelf(id).Voters, p.ID)
+}
+
+func TestANewcomerAdoptsAShelfOnlyIfItHasRoom(t *testing.T) {
+	for what, memory := range map[string]int{"small": 1 << 20, "large": 1 << 30} {
+		t.Run(what, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				id, _ := cramp(s)
+				s.Command("frankfurt-1", atlas.Command{Leave: []string{"osaka-2"}})
+				s.Advance(4 * time.Second)
+				newcomer := s.Add("osaka")
+				newcomer.SetMemory(memory)
+				voted := s.Until(10*time.Second, func() bool { return votesIn(s, newcomer, id) })
+				home, roomy := s.Shelf(newcomer.Name), what == "large"
+				if voted != roomy || (home == id) != roomy || home == 0 {
+					t.Errorf("it is the home of shelf %d, and votes in shelf %d: %t", home, id, voted)
+				}
+			})
+		})
+	}
+}
+
+func TestAHomeThatReturnsWithLessMemoryWaitsForRoom(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		id, _ := cramp(s)
+		home, key := s.Machine("osaka-2"), s.UnusedKey("osaka-2")
+		for _, m := range s.Machines() {
+			m.SetMemory(1 << 30)
+		}
+		home.Kill()
+		if !s.Until(time.Minute, func() bool { return !slices.Contains(s.Atlas().Members(id), home.ID()) }) {
+			t.Fatal("it was not replaced")
+		}
+		home.SetMemory(1 << 20)
+		home.Restart()
+		if s.Until(10*time.Second, func() bool { return votesIn(s, home, id) }) {
+			t.Fatal("it was given a shelf that it has no room for")
+		}
+		s.MustPut(home.Name, key, `"served"`)
+		home.SetMemory(1 << 30)
+		s.Await("its return to the shelf", func() bool { return votesIn(s, home, id) })
+	})
+}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,7 +44,7 @@ func (p recoveryPlanner) recover() {
 		}
 	}
 	if successor == 0 {
-		successor = p.createSuccessor(p.next.Shelf(lost[0]))
+		successor = p.createSuccessor(lost)
 	}
 	for _, id := range lost {
 		set(p.plan, &p.next.Shelf(id).Successor, successor)
@@ -53,16 +54,18 @@ func (p recoveryPlanner) recover() {
 	}
 }
 
-// createSuccessor adds a shelf at the lost one's home, or as near as can be. It returns
-// 0 if too few proxies are up.
-func (p recoveryPlanner) createSuccessor(lost *atlas.Shelf) object.ShelfID {
-	home := p.next.Proxy(lost.Home)
-	for _, region := range p.layout.byDistance(lost.Region, nil) {
-		if home.State != atlas.Up && len(p.layout.proxies[region]) > 0 {
-			home = p.next.Proxy(slices.MinFunc(p.layout.proxies[region], p.layout.byLoad))
+// createSuccessor adds a shelf at the first lost one's home, or as near as can be. It returns 0 if too
+// few proxies are up. It takes proxies that have room, or any if those are too few: a recovery must not wait.
+func (p recoveryPlanner) createSuccessor(lost []object.ShelfID) object.ShelfID {
+	layout := cmp.Or(p.layout.among(func(id object.ProxyID) bool { return p.room.mayRecover(id, lost) }), p.layout)
+	first := p.next.Shelf(lost[0])
+	home := p.next.Proxy(first.Home)
+	for _, region := range layout.byDistance(first.Region, nil) {
+		if !slices.Contains(layout.proxies[home.Region], home.ID) && len(layout.proxies[region]) > 0 {
+			home = p.next.Proxy(slices.MinFunc(layout.proxies[region], layout.byLoad))
 		}
 	}
-	id := shelfPlanner{p.plan}.create(p.layout, home)
+	id := shelfPlanner{p.plan}.create(layout, home)
 	if home.Shelf == 0 {
 		home.Shelf = id
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -29,6 +30,94 @@ func TestRoomIsJudgedByHowFullProxiesAreAndNotByTheirBytes(t *testing.T) {
 		}
 		if r.lacks(id, s) != c.lacks {
 			t.Errorf("it is not so that %s", c.what)
+		}
+	}
+}
+
+const large, small, heavy = 1 << 30, 1 << 20, 1 << 22
+
+// withOneSmallProxy has open shelves, of which the first is stranded. The small proxy votes in all but that one.
+// Nothing is known of that shelf's size if it is 0.
+func withOneSmallProxy(size int) (f *fixture, smallest object.ProxyID) {
+	f = newFixture()
+	a := f.withShelves()
+	for _, p := range a.Proxies {
+		f.news.proxy(p.ID).share = large
+		if !slices.Contains(a.Shelf(1).Voters, p.ID) {
+			smallest = p.ID
+		}
+	}
+	f.news.proxy(smallest).share = small
+	for i := range a.Shelves {
+		s := &a.Shelves[i]
+		s.State = atlas.Open
+		if i > 0 && !slices.Contains(s.Voters, smallest) {
+			s.Voters = append(slices.Clone(s.Voters[:4]), smallest)
+		}
+	}
+	a.Shelf(1).Stranded = true
+	if size > 0 {
+		f.tellSize(size)
+	}
+	return f, smallest
+}
+
+func (f *fixture) tellSize(size int) {
+	news := f.news.shelf(1)
+	news.Bytes, news.holder = size, 1
+}
+
+func (f *fixture) retireFirstShelf() *atlas.Shelf {
+	return f.agree(func(p *plan) {
+		p.room = newRoom(p)
+		shelfPlanner{p}.disown(p.next.Shelf(1))
+		shelfPlanner{p}.retireOrphan(p.next.Shelf(1))
+	}).Shelf(1)
+}
+
+func TestAShelfGetsNoSuccessorThatMayLackRoom(t *testing.T) {
+	for _, c := range []struct {
+		what          string
+		size          int
+		voters, taker atlas.ProxyState
+	}{
+		{"its size is unknown", 0, atlas.Up, atlas.Up},
+		{"its voters are all absent", heavy, atlas.Absent, atlas.Up},
+		{"the small proxy is down", heavy, atlas.Up, atlas.Down},
+	} {
+		f, smallest := withOneSmallProxy(c.size)
+		for _, id := range f.machine.Atlas.Shelf(1).Voters {
+			f.machine.Atlas.Proxy(id).State = c.voters
+		}
+		f.machine.Atlas.Proxy(smallest).State = c.taker
+		if s := f.retireFirstShelf(); s.State != atlas.Open {
+			t.Errorf("it retires into shelf %d while %s", s.Successor, c.what)
+		}
+		f.tellSize(small / 2)
+		if s := f.retireFirstShelf(); s.State != atlas.Retiring {
+			t.Errorf("with room, it does not retire though %s", c.what)
+		}
+	}
+}
+
+func TestARecoveryPrefersProxiesWithRoomButWaitsForNone(t *testing.T) {
+	for _, size := range []int{0, heavy, 2 * large} {
+		f, smallest := withOneSmallProxy(size)
+		f.machine.Atlas.DeclareLost(f.machine.Atlas.Shelf(1))
+		f.machine.Atlas.Shelf(1).Home = smallest
+		a := f.agree(func(p *plan) {
+			p.room = newRoom(p)
+			recoveryPlanner{p, newLayout(p.next)}.recover()
+		})
+		successor := a.Shelf(a.Shelf(1).Successor)
+		if successor == nil {
+			t.Fatalf("a shelf of %d bytes gets no successor", size)
+		}
+		if size < large && slices.Contains(successor.Voters, smallest) {
+			t.Errorf("a shelf of %d bytes is recovered on the small proxy", size)
+		}
+		if size == heavy && !newRoom(&plan{next: a, news: f.news}).lacks(smallest, successor) {
+			t.Error("the small proxy may join the successor before that has been filled")
 		}
 	}
 }

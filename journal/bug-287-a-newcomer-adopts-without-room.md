@@ -1,0 +1,16 @@
+# Bug 287: a newcomer adopted a shelf that it had no room for
+
+State: fixed
+
+Found by: two attempts to break the fix of [bug 275](bug-275-a-newcomer-has-unlimited-room.md). The second was numbered 290.
+
+**How it showed.** With real processes. A proxy left, and one with `--memory 512MiB` joined its region. It became the holder of 500 MB, took 578 MiB, and refused writes.
+
+**Cause.** Adoption did not ask for room, and the layout made a shelf's home a voter without asking either.
+
+**Fix.** A proxy passes over an orphan that it has no room for, and waits for its own first report before it adopts one with data. The layout checks a home like any other
+new voter, which also covers one that comes back with less memory.
+
+**Test.** `TestANewcomerAdoptsAShelfOnlyIfItHasRoom`, `TestAHomeThatReturnsWithLessMemoryWaitsForRoom`.
+
+**Cost.** Where memory is limited, an adoption waits for that report. A home without room is no voter of its shelf until it has room, and another proxy holds the shelf.
