@@ -23,3 +23,6 @@ The same case then peaked at 365 to 375 MiB in three runs on crowded cores. With
 A restore of tiny objects loads at most 16,384 in a round trip. On loopback it took as long as before, and so did the retirement.
 
 **Not done.** An administrator who calls the restore's route directly can still send 8 MiB of tiny objects in a batch. Buckets still travel by their packed size, and take a few times that on the way.
+
+**Also seen.** A restore that had run short of memory was still refused after a proxy had left and four had been added. In two runs of four it finished within a minute. In the others one of
+the region's three proxies voted in all three of its shelves, and stayed 86% full while the rest had room. That lasted for the five minutes of one run. In the other, two more proxies in the region ended it.
