@@ -19,4 +19,4 @@ So it was if only one attempt of the operation went alone.
 
 **Left to try.** Put off a copy only while bytes are seen to move. That is plain for an answer. For a body, `fetch` reports no progress, and the kernel's buffers hide it.
 
-**Test.** `TestCopiesOfALargeRequestDoNotShareASlowLinkForEver` is expected to fail, as are its likes in `clients/typescript/test/slowlink.test.ts` and `clients/python/tests/test_large.py`.
+**Test.** `TestCopiesOfALargeRequestDoNotShareASlowLinkForEver` is expected to fail, as are its likes in `clients/typescript/test/slowlink.test.ts` and `clients/python/tests/test_large.py`. Each has a control that must pass: the same link with one URL.

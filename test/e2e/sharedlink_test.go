@@ -48,12 +48,21 @@ func (c crossing) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
+// The control of the next test.
+func TestALargeRequestCrossesASlowLinkToOneURL(t *testing.T) {
+	putAndGetOverSharedLink(t, "http://a")
+}
+
 func TestCopiesOfALargeRequestDoNotShareASlowLinkForEver(t *testing.T) {
 	if knownbug.Fails(t, 252, `a (put|get): `) {
 		return
 	}
+	putAndGetOverSharedLink(t, "http://a", "http://b", "http://c", "http://d")
+}
+
+func putAndGetOverSharedLink(t *testing.T, urls ...string) {
 	synctest.Test(t, func(t *testing.T) {
-		c, err := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c", "http://d"}, Token: "t", Transport: &sharedLink{}})
+		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: &sharedLink{}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -18,6 +18,9 @@ class LargeRequests(Case):
             with suppress(ConnectionError):  # the client has given up
                 (stored if arrivals[-1] is request else problem(408, "refused", "too_slow"))(request)
 
+        control = self.client(self.proxy(slow), hedge_after=0.1, timeout=10)
+        self.assertEqual(control.put("k", "x" * 200_000), 7)
+
         client = self.client(*(self.proxy(slow) for _ in range(30)), hedge_after=0.1, timeout=10)
         # This is expected to fail. With unittest.expectedFailure, a stall that lets one copy through would be an error.
         try:

@@ -6,8 +6,8 @@ import { describe, test, type TestContext } from "node:test";
 
 import { Client, type FletchError } from "../src/index.js";
 
-/** Returns a client of four proxies behind one link, on which a transfer gets through only if it is alone for 1.5 s. */
-async function behindSlowLink(t: TestContext): Promise<Client> {
+/** Returns a client of proxies, one for each letter, behind one link, on which a transfer gets through only if it is alone for 1.5 s. */
+async function behindSlowLink(t: TestContext, proxies = "abcd"): Promise<Client> {
   let users = 0;
   const server = createServer((request, response) => {
     request.resume();
@@ -22,7 +22,7 @@ async function behindSlowLink(t: TestContext): Promise<Client> {
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   t.after(() => server.close().closeAllConnections());
-  return new Client({ urls: [..."abcd"].map((proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`), token: "t", hedgeAfterMs: 100 });
+  return new Client({ urls: [...proxies].map((proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`), token: "t", hedgeAfterMs: 100 });
 }
 
 /** Returns a client whose first proxies are silent, and whose last answers at once. */
@@ -48,6 +48,15 @@ async function knownBug(t: TestContext, outcome: string, check: () => Promise<vo
 }
 
 describe("slow links and silent proxies", { concurrency: true }, () => {
+  // The controls of the two expected failures.
+  test("a large body crosses a slow link to one URL", async (t) => {
+    assert.equal(await (await behindSlowLink(t, "a")).put("k", "x".repeat(200_000)), 7);
+  });
+
+  test("a large answer crosses a slow link from one URL", async (t) => {
+    assert.equal((await (await behindSlowLink(t, "a")).get("k"))?.version, 7);
+  });
+
   test("copies of a large body do not share a slow link for ever", (t) =>
     knownBug(t, "unknown", async () => assert.equal(await (await behindSlowLink(t)).put("k", "x".repeat(200_000)), 7)));
 
