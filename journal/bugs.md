@@ -241,3 +241,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [281](bug-281-tiny-objects-in-bulk-go-beyond-memory.md) | An import of tiny objects, or a retirement after it, took proxies beyond `--memory` | fixed |
 | [287](bug-287-a-newcomer-adopts-without-room.md) | A newcomer adopted a shelf that it had no room for | fixed |
 | [292](bug-292-a-successor-without-room.md) | A stranded shelf was retired onto proxies without room | fixed |
+| [289](bug-289-two-clusters-outlast-the-cut.md) | Two sides that have removed each other both run on after the cut ends | **open** |

@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
@@ -33,6 +34,7 @@ type node struct {
 	*Links
 	id       object.ProxyID
 	key      *pki.Key
+	logger   *slog.Logger
 	seeds    []string
 	behind   func() bool
 	addr     string
@@ -100,7 +102,7 @@ func (c *cluster) start(n *node, a *atlas.Atlas) {
 	n.Links = must(Start(Config{
 		Identity: certified(c.authority, n.key, a), Atlas: a, Listener: n.listener, Emulate: c.emulate, Seeds: n.seeds, Behind: n.behind,
 		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit, Answer: n.answer, ReadSnapshot: n.readSnapshot,
-		Refused: func(id object.ProxyID) { n.refused.Store(id, true) },
+		Refused: func(id object.ProxyID) { n.refused.Store(id, true) }, Log: n.logger,
 	}))
 }
 

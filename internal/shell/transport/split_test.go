@@ -1,0 +1,71 @@
+package transport
+
+import (
+	"bytes"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/knownbug"
+)
+
+// alarmLog notes whether a second cluster has been logged.
+type alarmLog struct{ atomic.Bool }
+
+func (l *alarmLog) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("SECOND CLUSTER")) {
+		l.Store(true)
+	}
+	return len(line), nil
+}
+
+// meetAfterASplit starts two proxies that have removed each other, one of them by a recovery of the atlas.
+// It returns once both have logged that, and have had time to act on it.
+func meetAfterASplit(t *testing.T) (recovered, other *node) {
+	c := planCluster(t, "a", "b")
+	recovered, other = c.node(1), c.node(2)
+	ours, theirs := c.atlas.Edit(), c.atlas.Edit()
+	ours.Version = ours.Version.NextGeneration()
+	ours.Proxies[1].State, theirs.Proxies[0].State = atlas.Removed, atlas.Removed
+	var logs [2]alarmLog
+	for i, a := range []*atlas.Atlas{ours, theirs} {
+		c.nodes[i].logger = slog.New(slog.NewTextHandler(&logs[i], nil))
+		c.start(c.nodes[i], a)
+	}
+	eventually(t, "both sides log the split", func() bool { return logs[0].Load() && logs[1].Load() })
+	time.Sleep(200 * time.Millisecond)
+	return recovered, other
+}
+
+func (n *node) toldToExit() bool {
+	select {
+	case <-n.removed:
+		return true
+	default:
+		return false
+	}
+}
+
+// Either side may be a thief.
+func TestARemovedKeyRaisesAnAlarmAndStopsNobody(t *testing.T) {
+	t.Parallel()
+	if recovered, other := meetAfterASplit(t); recovered.toldToExit() || other.toldToExit() {
+		t.Error("a proxy exits on the word of one that it has removed")
+	}
+}
+
+// To pass both this test and the last, a proxy needs some evidence that a thief cannot have.
+func TestOneOfTwoSidesThatRemovedEachOtherExits(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, 289, `both sides run on`) {
+		return
+	}
+	recovered, other := meetAfterASplit(t)
+	if recovered.toldToExit() {
+		t.Error("the side that recovered the atlas exits")
+	} else if !other.toldToExit() {
+		t.Error("both sides run on")
+	}
+}
