@@ -242,3 +242,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [287](bug-287-a-newcomer-adopts-without-room.md) | A newcomer adopted a shelf that it had no room for | fixed |
 | [292](bug-292-a-successor-without-room.md) | A stranded shelf was retired onto proxies without room | fixed |
 | [289](bug-289-two-clusters-outlast-the-cut.md) | Two sides that have removed each other both run on after the cut ends | **open** |
+| [295](bug-295-a-lost-log-reader-kills-the-proxy.md) | A proxy died or hung with the reader of its log | fixed |
+| [296](bug-296-restore-waits-for-ever-on-s3.md) | A restore waited for ever on an S3 service that went silent | fixed |

@@ -97,7 +97,7 @@ func newVerify() *cobra.Command {
 	}
 	out := newPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		source, err := verify(cmd.Context(), args[0], newBar(out))
+		source, err := verify(cmd.Context(), args[0], backup.DefaultPatience, newBar(out))
 		if err != nil {
 			return err
 		}
@@ -106,9 +106,9 @@ func newVerify() *cobra.Command {
 	return cmd
 }
 
-func verify(ctx context.Context, location string, bar *bar) (*backup.Source, error) {
+func verify(ctx context.Context, location string, patience time.Duration, bar *bar) (*backup.Source, error) {
 	defer bar.clear()
-	return backup.Verify(ctx, location, bar.show)
+	return backup.VerifyPatiently(ctx, location, patience, bar.show)
 }
 
 func newRestore() *cobra.Command {
@@ -128,10 +128,10 @@ If the restore is interrupted, the same command finishes it. See docs/backup.md.
 	}
 	var options backup.RestoreOptions
 	cmd.Flags().BoolVar(&options.NoEndpoints, "no-endpoints", false, "leave out the endpoints, so that pending messages are not sent")
-	cmd.Flags().DurationVar(&options.Patience, "patience", time.Minute, "how long any one step may take")
+	cmd.Flags().DurationVar(&options.Patience, "patience", backup.DefaultPatience, "how long any one step may take")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		bar := newBar(out)
-		source, err := verify(ctx, args[0], bar)
+		source, err := verify(ctx, args[0], options.Patience, bar)
 		if err != nil {
 			return fmt.Errorf("nothing has been restored: %w", err)
 		}

@@ -123,13 +123,19 @@ func newLogger(levelName, format string) (*slog.Logger, error) {
 		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", levelName)
 	}
 	options := &slog.HandlerOptions{Level: level}
+	out := newLogWriter()
+	var log *slog.Logger
 	switch format {
 	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+		log = slog.New(slog.NewTextHandler(out, options))
 	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+		log = slog.New(slog.NewJSONHandler(out, options))
+	default:
+		return nil, fmt.Errorf("--log-format is text or json, not %q", format)
 	}
-	return nil, fmt.Errorf("--log-format is text or json, not %q", format)
+	signal.Ignore(syscall.SIGPIPE) // or the proxy would die with the reader of its log
+	go out.copyTo(os.Stderr, func(dropped int64) { log.Error("lines were dropped, since the log was not read", "lines", dropped) })
+	return log, nil
 }
 
 // untilSignal is like the root command's context, but tells SIGTERM from Ctrl-C.

@@ -39,7 +39,7 @@ type RestoreOptions struct {
 
 // Restore fills a new, empty cluster from the source, or finishes an earlier restore of it.
 func (s *Source) Restore(ctx context.Context, c *client.Client, options RestoreOptions) (client.Restore, error) {
-	options.Patience = cmp.Or(options.Patience, time.Minute)
+	options.Patience = cmp.Or(options.Patience, DefaultPatience)
 	spec := s.RestoreSpec
 	if options.NoEndpoints {
 		spec.Setup.Endpoints = nil

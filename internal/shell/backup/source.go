@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,6 +16,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -85,6 +87,11 @@ func IsImport(location string) bool {
 
 // Verify reads all of a backup, or of a file to import, and checks every sum and line.
 func Verify(ctx context.Context, location string, progress Progress) (*Source, error) {
+	return VerifyPatiently(ctx, location, DefaultPatience, progress)
+}
+
+// VerifyPatiently is Verify with another limit to the silence of S3, which also holds for the restore.
+func VerifyPatiently(ctx context.Context, location string, patience time.Duration, progress Progress) (*Source, error) {
 	s := &Source{}
 	if IsImport(location) {
 		dir, name := path.Split(location)
@@ -92,7 +99,7 @@ func Verify(ctx context.Context, location string, progress Progress) (*Source, e
 		s.files = []file{{name: name}}
 	}
 	var err error
-	if s.store, err = Open(location); err != nil {
+	if s.store, err = open(location, cmp.Or(patience, DefaultPatience)); err != nil {
 		return nil, err
 	}
 	if s.files != nil {
