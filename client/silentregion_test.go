@@ -257,3 +257,109 @@ func TestProxiesThatFailSoonDoNotHideTheRest(t *testing.T) {
 		}
 	})
 }
+
+// beating sends some events and then heartbeats, until its time is up.
+type beating struct {
+	done   <-chan struct{}
+	events string
+	until  time.Time
+}
+
+func (b *beating) Read(p []byte) (int, error) {
+	if b.events == "" {
+		select {
+		case <-b.done:
+			return 0, io.EOF
+		case <-time.After(time.Second):
+			b.events = ":\n\n"
+		}
+	}
+	if time.Now().After(b.until) {
+		return 0, io.EOF
+	}
+	n := copy(p, b.events)
+	b.events = b.events[n:]
+	return n, nil
+}
+
+// streams is a silentRegion in which "up" states k and j, "half" states only k, and "dead" refuses.
+// Each stream breaks after a minute, and "up" then refuses for a while.
+type streams struct {
+	restart time.Duration
+	broke   time.Time
+}
+
+func (s *streams) RoundTrip(r *http.Request) (*http.Response, error) {
+	const k = "event: object\ndata: {\"key\":\"k\",\"version\":7}\n\n"
+	body := &beating{done: r.Context().Done(), until: time.Now().Add(time.Minute)}
+	switch {
+	case r.URL.Host == "silent":
+		return silentRegion{}.RoundTrip(r)
+	case r.URL.Host == "half":
+		body.events = k + "event: stale\ndata: {\"key\":\"j\"}\n\n"
+	case r.URL.Host == "up" && time.Since(s.broke) > s.restart:
+		body.events = k + strings.Replace(k, `"k"`, `"j"`, 1)
+		s.broke = body.until
+	default:
+		return inMemory(unavailable).RoundTrip(r)
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: io.NopCloser(body)}, nil
+}
+
+// watch follows k and j for a quarter of an hour. It returns the longest time for which k was stale, and whether j got a state.
+func (s *streams) watch(t *testing.T, hosts string) (longest time.Duration, stated bool) {
+	var urls []string
+	for i, host := range strings.Fields(hosts) {
+		urls = append(urls, fmt.Sprintf("http://%s/%d", host, i))
+	}
+	c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: s})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+	defer cancel()
+	var since time.Time
+	for e, err := range c.Watch(ctx, "k", "j") {
+		switch {
+		case err != nil:
+			t.Fatal(err)
+		case e.Key == "j":
+			stated = stated || e.Kind == client.Changed
+		case e.Kind == client.Stale:
+			since = time.Now()
+		case e.Kind == client.Live:
+			longest = max(longest, time.Since(since))
+			since = time.Time{}
+		}
+	}
+	if !since.IsZero() {
+		longest = max(longest, time.Since(since))
+	}
+	return longest, stated
+}
+
+func TestAWatchReturnsToTheProxyThatServedItBeforeItHasTriedAllSilentOnes(t *testing.T) {
+	for _, restart := range []time.Duration{0, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			if stale, _ := (&streams{restart: restart}).watch(t, "up"+strings.Repeat(" silent", 9)); stale > restart+8*time.Second {
+				t.Errorf("after a restart of %v it was stale for %v", restart, stale)
+			}
+		})
+	}
+}
+
+func TestAStrandedKeyDoesNotKeepAWatchAtSilentProxies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if stale, _ := new(streams).watch(t, "half half half"+strings.Repeat(" silent", 6)+" half"); stale > 5*time.Second {
+			t.Errorf("the other key was stale for %v", stale)
+		}
+	})
+}
+
+func TestProxiesThatServeHalfAWatchDoNotHideTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, stated := new(streams).watch(t, "half half half dead dead dead silent silent silent up"); !stated {
+			t.Error("one key got no state")
+		}
+	})
+}

@@ -80,6 +80,12 @@ type watch struct {
 	patience time.Duration
 	// losses are forgotten once a stream has given the state of every key.
 	losses losses
+	// refuge is the proxy whose stream ended last with a key live, and leftAt is when the search for a better one began.
+	// The watch goes back there once if that search gives no state for watchSilence, and leftAt is then zero.
+	refuge int
+	leftAt time.Time
+	// heardAt is when the present stream last completed an event or a heartbeat.
+	heardAt time.Time
 	// behind is set from an event that was seconds old when it was read, until a fresh heartbeat.
 	behind bool
 	// leaveAt is when its patience with the present stream ends, if it has a reason to leave.
@@ -112,12 +118,13 @@ func (p *pulse) old() bool { return time.Since(p.at) > watchSilence }
 func (w *watch) run(ctx context.Context) *Error {
 	began := time.Now()
 	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
-		proxy, _ := w.client.proxies.choose("", w.losses, func(int) bool { return true })
-		opened := time.Now()
+		proxy, opened := w.choose(), time.Now()
+		w.heardAt = time.Time{}
 		end := w.client.tokens.use(ctx, func(token string) result { return w.follow(ctx, w.client.proxies.urls[proxy], token) })
 		if ctx.Err() != nil {
 			break
 		}
+		live := w.liveKeys()
 		switch {
 		case lacksToken(end.err): // no fault of the proxy, and the source may have one soon
 		case permanent(end.err):
@@ -141,10 +148,44 @@ func (w *watch) run(ctx context.Context) *Error {
 		case <-time.After(backoff(pause, end.err.RetryAfter, 0)):
 		}
 		if !lacksToken(end.err) {
-			w.losses[proxy] += min(time.Since(opened), watchSilence) // a long stream was not all loss
+			w.leave(proxy, opened, live)
 		}
 	}
 	return nil
+}
+
+func (w *watch) choose() int {
+	if !w.leftAt.IsZero() && time.Since(w.leftAt) >= watchSilence {
+		w.leftAt = time.Time{}
+		return w.refuge
+	}
+	proxy, _ := w.client.proxies.choose("", w.losses, func(int) bool { return true })
+	return proxy
+}
+
+// liveKeys counts the keys that a stream served up to its end. One that fell silent served none.
+func (w *watch) liveKeys() (live int) {
+	if time.Since(w.heardAt) > watchSilence*2/3 {
+		return 0
+	}
+	for _, key := range w.keys {
+		if key.stated && !key.doubted {
+			live++
+		}
+	}
+	return live
+}
+
+// leave notes what a stream was worth. One that served only some keys is a loss, or a few such proxies would hide the rest.
+func (w *watch) leave(proxy int, opened time.Time, live int) {
+	lostSince := opened
+	if live > 0 {
+		w.refuge, w.leftAt = proxy, time.Now()
+	}
+	if live == len(w.keys) && !w.behind {
+		lostSince = w.heardAt
+	}
+	w.losses[proxy] += min(time.Since(lostSince), watchSilence) // a long stream was not all loss
 }
 
 // follow reads one stream to its end, which is always a failure.
@@ -224,8 +265,11 @@ func (w *watch) read(stream io.Reader) error {
 				e = Event{}
 			}
 		}
+		if len(lines.Bytes()) > 0 {
+			continue // it never leaves in the middle of an event, or a slow link would get none
+		}
+		w.heardAt = time.Now()
 		switch {
-		case len(lines.Bytes()) > 0: // never in the middle of an event, or a slow link would get none
 		case !w.behind && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
 			w.leaveAt = time.Time{}
 		case w.leaveAt.IsZero():
@@ -316,6 +360,7 @@ func (w *watch) take(e Event) {
 		if !key.stated { // a new stream would begin with the same keys again, and might never get to the last
 			key.stated = true
 			w.leaveAt = time.Time{}
+			w.leftAt = time.Time{}
 			if w.served() {
 				clear(w.losses)
 			}

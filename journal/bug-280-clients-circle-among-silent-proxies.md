@@ -17,5 +17,6 @@ so that it begins again with the nearest.
 `TestAWatchThatWasServedBeginsAgainWithTheNearestProxy` and `TestProxiesThatFailSoonDoNotHideTheRest` guard the rule.
 
 **Cost.** A watch with a key that no proxy can state goes round all its URLs, far and silent ones too. Each silent proxy still costs a watch 3 s.
+The fix caused [bug 293](bug-293-a-served-watch-waits-behind-silence.md) and [bug 297](bug-297-a-stranded-key-silences-a-watch.md).
 
 **An attempt that failed.** To take the proxy that had failed longest ago kept [bug 282](bug-282-a-prompt-failure-waits-behind-silence.md).

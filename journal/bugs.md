@@ -244,3 +244,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [289](bug-289-two-clusters-outlast-the-cut.md) | Two sides that have removed each other both run on after the cut ends | **open** |
 | [295](bug-295-a-lost-log-reader-kills-the-proxy.md) | A proxy died or hung with the reader of its log | fixed |
 | [296](bug-296-restore-waits-for-ever-on-s3.md) | A restore waited for ever on an S3 service that went silent | fixed |
+| [293](bug-293-a-served-watch-waits-behind-silence.md) | After one broken connection, a watch tried every silent proxy before the healthy one | fixed |
+| [297](bug-297-a-stranded-key-silences-a-watch.md) | One stranded key kept a watch at silent proxies, so its other keys got no news | fixed |

@@ -201,3 +201,11 @@ By somebody who did not write the change, and by reading only. It is as strict a
 | It chooses its shelf only once the voters have stood for 10 s | Justified: three proxies that are no longer its voters strand nothing, and the checks then blamed a cluster that was right. The cut, the second after the last write, the 12 s, the 2.5 s and every check are the same. The cut now meets a cluster that is at least 10 s older, so it no longer falls into a change of voters by chance. The scenario could not judge that case |
 | It gives no verdict if the voters keep changing for 90 s, or change before the cut | That is no pass: its rows are then `not tried`, and the program exits with 2. Both conditions come before the fault, so they cannot hide what follows it |
 | `full-setup` shares its loop as `fillSetup` | The same steps and bound |
+
+## Python's test of bug 282
+The tester of that fix, who wrote neither it nor the test, proposed the change.
+
+| Change | Verdict |
+|---|---|
+| `test_a_write_returns_to_a_proxy_that_failed_at_once_before_it_has_tried_all_silent_ones` no longer shortens `AVOID_FOR` to 0.5 s | As strict: it has the same proxies and timeout, and still fails on the client of da49e8e8. The patch also shrank a step of loss to 0.25 s, so a first answer that a busy machine held up for that long counted as silence, and the test failed |
+| The three other tests that patch `AVOID_FOR` are unchanged | They need the patch, and none needs a failure to be prompt. Each passes with its proxies' answers held up |

@@ -33,7 +33,6 @@ class Retries(Case):
         client = self.client(*(self.proxy(silence) for _ in range(3)), self.proxy(stored), timeout=10)
         self.assertEqual(client.put("k", 1), 7)
 
-    @mock.patch("fletch._proxies.AVOID_FOR", 0.5)
     def test_a_write_returns_to_a_proxy_that_failed_at_once_before_it_has_tried_all_silent_ones(self):
         client = self.client(self.proxy(unavailable, stored), *(self.proxy(silence) for _ in range(9)), timeout=20)
         self.assertEqual(client.put("k", 1), 7)

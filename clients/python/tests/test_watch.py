@@ -105,3 +105,22 @@ class Watches(Case):
             limit.start()
             self.addCleanup(limit.cancel)
             self.assertIn(seen(7), watch)
+
+    def expect_return(self, first, keys):
+        """Expects a watch to be back at its first proxy before it has tried all of six silent ones."""
+        silent = [self.proxy(silence) for _ in range(6)]
+        with self.client(self.proxy(first, stream(state(2))), *silent).watch(keys) as watch:
+            self.assertIn(seen(2), watch)
+        self.assertEqual(silent[-1].requests, [])
+
+    def test_it_returns_to_the_proxy_that_served_it_before_it_has_tried_all_silent_ones(self):
+        def breaks(request):
+            request.close_connection = True
+            for _ in range(30):
+                time.sleep(0.1)
+                request.wfile.write(b":\n\n")
+
+        self.expect_return(stream(state(1), then=breaks), ["k"])
+
+    def test_a_stranded_key_does_not_keep_it_at_silent_proxies(self):
+        self.expect_return(stream(state(1), ("stale", {"key": "j"}), then=heartbeats), ["k", "j"])

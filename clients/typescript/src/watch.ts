@@ -60,6 +60,13 @@ export class Watch<T> {
   readonly #decode: (text: string) => unknown;
   /** They are forgotten once a stream has given the state of every key. */
   readonly #losses: Losses = new Map();
+  /**
+   * The proxy whose stream ended last with a key live, and when the search for a better one began.
+   * The watch goes back there once if that search gives no state for `silenceMs`.
+   */
+  #refuge: { proxy: Proxy; leftAt: number } | undefined;
+  /** When the present stream last completed an event or a heartbeat. */
+  #heardAt = -Infinity;
   #patienceMs = firstPatienceMs;
   /** Set from an event that was seconds old when it was read, until a fresh heartbeat. */
   #behind = false;
@@ -77,10 +84,12 @@ export class Watch<T> {
     const began = performance.now();
     for (let pauseMs = firstPauseMs; !signal?.aborted; pauseMs = Math.min(2 * pauseMs, longestPauseMs)) {
       const opened = performance.now();
-      const proxy = choose(this.#proxies, this.#losses, opened);
+      const proxy = this.#choose(opened);
+      this.#heardAt = -Infinity;
       const { problem } = yield* this.#connect(proxy.url, signal);
       if (signal?.aborted) return;
       const now = performance.now();
+      const live = this.#liveKeys(now);
       if (!lacksToken(problem)) {
         if (permanent(problem)) throw new FletchError(problem);
         proxy.failedAt = now;
@@ -91,8 +100,29 @@ export class Watch<T> {
       if (now - opened > silenceMs) pauseMs = firstPauseMs;
       const binding = this.#proxies.length === 1 || problem.status === 429; // otherwise it speaks for that proxy alone
       await sleep(backoff(pauseMs, binding ? problem.retryAfterMs : 0), signal);
-      if (!lacksToken(problem)) lose(this.#losses, proxy, Math.min(performance.now() - opened, silenceMs)); // a long stream was not all loss
+      if (!lacksToken(problem)) this.#leave(proxy, opened, live);
     }
+  }
+
+  #choose(now: number): Proxy {
+    const refuge = this.#refuge;
+    if (!refuge || now - refuge.leftAt < silenceMs) return choose(this.#proxies, this.#losses, now);
+    this.#refuge = undefined;
+    return refuge.proxy;
+  }
+
+  /** Counts the keys that a stream served up to its end. One that fell silent served none. */
+  #liveKeys(now: number): number {
+    if (now - this.#heardAt > (silenceMs * 2) / 3) return 0;
+    return [...this.#keys.values()].filter((key) => key.stated && !key.doubted).length;
+  }
+
+  /** Notes what a stream was worth. One that served only some keys is a loss, or a few such proxies would hide the rest. */
+  #leave(proxy: Proxy, opened: number, live: number): void {
+    const now = performance.now();
+    if (live > 0) this.#refuge = { proxy, leftAt: now };
+    const lostSince = live === this.#keys.size && !this.#behind ? this.#heardAt : opened;
+    lose(this.#losses, proxy, Math.min(now - lostSince, silenceMs)); // a long stream was not all loss
   }
 
   /** Follows a stream, and another if the proxy refuses the token and there is a newer one. */
@@ -150,6 +180,7 @@ export class Watch<T> {
       // An event that trickles in holds up all that follows. It is read to its end, or a slow link would get none.
       if (text.startsWith("event") && pulse.old) yield* this.#setBehind(true);
       if (blocks.length === 0) continue;
+      this.#heardAt = performance.now();
       // A new stream sheds a backlog even at the same proxy.
       if (!this.#behind && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
         this.#leaveAt = Infinity;
@@ -179,6 +210,7 @@ export class Watch<T> {
       // A new stream would begin with the same keys again, and might never get to the last.
       key.stated = true;
       this.#leaveAt = Infinity;
+      this.#refuge = undefined;
       if ([...this.#keys.values()].every((k) => k.stated)) this.#losses.clear();
     }
     if (type !== "object") {

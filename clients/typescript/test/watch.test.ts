@@ -29,6 +29,27 @@ async function watch(t: TestContext, count: number, ...proxies: Step[]): Promise
   return seen;
 }
 
+/** Expects a watch to be back at its first proxy before it has tried all of six silent ones. That proxy's first stream beats for so long. */
+async function expectReturn(t: TestContext, keys: string[], first: string, lastsMs: number): Promise<void> {
+  const asked: string[] = [];
+  const server = createServer((request, response) => {
+    asked.push(request.url?.[1] ?? "");
+    if (asked.at(-1) !== "0") return;
+    if (asked.length > 1) return void response.end(object(2));
+    response.write(first);
+    const until = performance.now() + lastsMs;
+    const beat = setInterval(() => (performance.now() < until ? response.write(":\n\n") : response.destroy()), 100);
+    response.on("close", () => clearInterval(beat));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  const urls = Array.from({ length: 7 }, (_, proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`);
+  for await (const event of new Client({ urls, token: "t" }).watch(keys, { signal: t.signal })) {
+    if (event.type === "object" && event.version === 2) break;
+  }
+  assert.ok(!asked.includes("6"), `it asked ${asked.join()}`);
+}
+
 describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
   test("goes on at the next proxy, and repeats nothing", async (t) => {
     assert.deepEqual(await watch(t, 4, ends(object(1)), sends(object(1) + object(2))), ["é1", "stale", "live", "é2"]);
@@ -46,6 +67,10 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
     };
     assert.deepEqual(await watch(t, 4, cutOff, sends(object(2))), ["é1", "stale", "é2", "live"]);
   });
+
+  test("returns to the proxy that served it before it has tried all silent ones", (t) => expectReturn(t, ["k"], object(1), 3_000));
+
+  test("is not kept at silent proxies by a stranded key", (t) => expectReturn(t, ["k", "j"], object(1) + stale.replace('"k"', '"j"'), Infinity));
 
   /** Sends heartbeats far more slowly than they were written, and after 4 s the rest. */
   const crawls = (rest: string): Step => (response) => {
