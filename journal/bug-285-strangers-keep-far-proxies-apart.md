@@ -9,7 +9,7 @@ Found by: a tester of the fixes of the door
 **Cause.** With one connection from each address, the oldest was closed, after about 130 ms. The port also counted by whole IPv6 addresses.
 
 **Fix.** It counts by networks of /64, as the clients' port does. An address at which a member has been dialed, or from which one has come, counts for eight connections fewer.
-Any other that has come in a crowd before counts for eight more.
+Any other that has come in a crowd before counts for eight more, while such have most places ([bug 299](bug-299-joiners-behind-one-address.md)).
 
 **What is left.** A proxy that is not yet a member has no such favour, so [bug 191](bug-191-strangers-shut-out-newcomers.md) holds for joins too: a flood from ever new addresses keeps it out, and so may any flood once its first try has failed.
 

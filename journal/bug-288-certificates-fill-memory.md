@@ -8,7 +8,7 @@ Found by: a tester of the fix of [bug 77](bug-77-strangers-at-the-peer-port.md)
 
 **Cause.** The port bounded the bytes that it read, but parsed they were 70 times as many, and were kept for 10 s.
 
-**Fix.** The handshake fails if the certificates have over 4 KiB in all. A member's have 2 at most.
+**Fix.** The handshake fails if the certificates name a URI, or have over 4 KiB beside their hosts. Counting the hosts too caused [bug 298](bug-298-many-tls-names-break-links.md).
 
 **Test.** `TestAStrangersLargeCertificateIsNotKept`.
 

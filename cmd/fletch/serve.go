@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
 	"github.com/halden-market/fletch/internal/shell/server"
 	"github.com/halden-market/fletch/internal/shell/tracing"
@@ -104,6 +105,9 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 			return err
 		}
 		o.JoinToken = strings.TrimSpace(string(token))
+	}
+	if pki.HostBytes(o.TLSNames) > pki.MostHostBytes {
+		return fmt.Errorf("the hosts of --tls-name have over %d KiB in all: use a wildcard, or --tls-cert", pki.MostHostBytes>>10)
 	}
 	if err := o.Tracing.Check(); err != nil {
 		return err

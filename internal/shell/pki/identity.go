@@ -103,26 +103,43 @@ func (i *Identity) PeerConfig() *tls.Config {
 		NextProtos:         []string{PeerProtocol, JoinProtocol},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
-
-		VerifyPeerCertificate: checkChainSize,
+		VerifyConnection:   checkChainSize,
 
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
 }
 
-// largestChain is twice what a member shows during a rotation. Parsed, a certificate may take 70 times its size.
+// MostHostBytes bounds the hosts of a proxy's certificate. A handshake has them twice during a rotation, and is bounded too.
+const MostHostBytes = 6 << 10
+
+// largestChain is twice what a member shows during a rotation, beside its hosts.
 const largestChain = 4 << 10
 
-func checkChainSize(chain [][]byte, _ [][]*x509.Certificate) error {
-	size := 0
-	for _, der := range chain {
-		size += len(der)
+// checkChainSize refuses what no member shows, and would take many times its size for as long as it is kept parsed.
+func checkChainSize(state tls.ConnectionState) error {
+	size, uris := 0, 0
+	for _, cert := range state.PeerCertificates {
+		size += len(cert.Raw) - HostBytes(cert.DNSNames)
+		for _, ip := range cert.IPAddresses {
+			size -= len(ip) + hostOverhead
+		}
+		uris += len(cert.URIs)
 	}
-	if size > largestChain {
-		return errors.New("its certificates are too large for a proxy's")
+	if size > largestChain || uris > 0 {
+		return errors.New("its certificates are not like a proxy's")
 	}
 	return nil
+}
+
+const hostOverhead = 2
+
+// HostBytes is about how much room some hosts take in a certificate.
+func HostBytes(hosts []string) (size int) {
+	for _, host := range hosts {
+		size += len(host) + hostOverhead
+	}
+	return size
 }
 
 // Standing is what an atlas says of the other end of a connection.

@@ -243,3 +243,19 @@ func TestAStrangersLargeCertificateIsNotKept(t *testing.T) {
 		t.Errorf("the handshake was not refused, and the connection ended with %v", err)
 	}
 }
+
+func TestAFloodFromEverNewAddressesDoesNotSingleOutAJoinerThatTriesAgain(t *testing.T) {
+	b, ip := handshakeLimiter{limit: 64}, net.IPv4(192, 0, 2, 1)
+	flood := func(from, to int) {
+		for i := from; i < to; i++ {
+			b.enter(&remote{ip: net.IPv4(10, 0, 0, byte(i))})
+		}
+	}
+	flood(0, 100)
+	b.enter(&remote{ip: ip})()
+	again := &remote{ip: ip}
+	b.enter(again)
+	if flood(100, 160); again.closed {
+		t.Error("it was evicted before its turn")
+	}
+}

@@ -43,14 +43,12 @@ type share struct {
 	past       int // counts like so many more
 }
 
-func (s *share) blame() int { return s.handshakes + s.past }
-
 // enter counts a connection until leave is called, which may happen more than once.
 func (b *handshakeLimiter) enter(conn net.Conn) (leave func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.pending) == b.places() {
-		evicted := slices.MaxFunc(b.pending, func(x, y handshake) int { return x.share.blame() - y.share.blame() })
+		evicted := b.victim()
 		b.remove(evicted)
 		_ = evicted.conn.Close()
 	}
@@ -61,6 +59,22 @@ func (b *handshakeLimiter) enter(conn net.Conn) (leave func()) {
 		defer b.mu.Unlock()
 		b.remove(g)
 	}
+}
+
+// victim holds suspicion against an address only while suspects have most places. Otherwise
+// they are not the flood, and may well be honest ones that try again.
+func (b *handshakeLimiter) victim() handshake {
+	suspected, worstPast := 0, 0
+	for _, g := range b.pending {
+		if g.share.past > 0 {
+			suspected++
+		}
+	}
+	if suspected > len(b.pending)/2 {
+		worstPast = reputation
+	}
+	blame := func(s *share) int { return s.handshakes + min(s.past, worstPast) }
+	return slices.MaxFunc(b.pending, func(x, y handshake) int { return blame(x.share) - blame(y.share) })
 }
 
 // charge counts one more handshake against an address.

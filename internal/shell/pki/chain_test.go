@@ -1,0 +1,29 @@
+package pki
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestAChainMayHaveManyHosts(t *testing.T) {
+	key, err := generate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	template := &x509.Certificate{DNSNames: slices.Repeat([]string{strings.Repeat("a", 38)}, MostHostBytes/40)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cert, err := x509.ParseCertificate(der)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := checkChainSize(tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert, cert}}); err != nil {
+		t.Error(err)
+	}
+}
