@@ -16,7 +16,7 @@ What a connection has sent is not judged, since a first byte or a copied ClientH
 **What is left.** A proxy learns a flood's addresses only as they come, which takes 2 s more than one round of them, and it remembers 16,384 to 32,768. A flood from ever new addresses looks like a rush.
 A client that was closed meanwhile is a suspect itself, and draws lots with the flood until it gets in once. So does one that shares an address with the flood.
 
-**Tests.** `TestAFloodFromManyAddressesShutsNoNewcomerOut`, `TestAnAddressIsSuspectFromAWastedConnectionUntilItShowsAToken`. `TestAFloodFromEverNewAddressesShutsNoNewcomerOut` is expected to fail.
+**Tests.** `TestAFloodFromManyAddressesShutsNoNewcomerOut`, `TestAnAddressIsSuspectFromAWastedConnectionUntilItShowsAToken`. `TestAFloodFromEverNewAddressesShutsNoNewcomerOut` is expected to fail, and so is `TestAFloodFromEverNewAddressesEvictsNoJoiner`, for what [bug 285](bug-285-strangers-keep-far-proxies-apart.md) left at the peer port.
 
 **Cost.** A few MiB for the addresses, by estimate. In an honest rush, those who try again yield to those who come for the first time. Not measured.
 

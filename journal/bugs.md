@@ -248,3 +248,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [297](bug-297-a-stranded-key-silences-a-watch.md) | One stranded key kept a watch at silent proxies, so its other keys got no news | fixed |
 | [298](bug-298-many-tls-names-break-links.md) | With many `--tls-name`, a rotation broke the links between proxies | fixed |
 | [299](bug-299-joiners-behind-one-address.md) | A trickle of strangers kept out proxies that joined from one address | fixed |
+| [301](bug-301-a-flood-from-a-members-network.md) | A flood from a member's own IPv6 network kept it from linking | fixed |

@@ -7,10 +7,15 @@ import (
 )
 
 // Of is the address at a connection's other end. It takes all the addresses of an IPv6 network for one.
-func Of(c net.Conn) (address netip.Prefix) {
+func Of(c net.Conn) netip.Prefix { return prefix(c, 64) }
+
+// Exactly is that address alone.
+func Exactly(c net.Conn) netip.Prefix { return prefix(c, 128) }
+
+func prefix(c net.Conn, bits int) (address netip.Prefix) {
 	if tcp, ok := c.RemoteAddr().(*net.TCPAddr); ok {
 		ip := tcp.AddrPort().Addr().Unmap()
-		address, _ = ip.Prefix(min(ip.BitLen(), 64))
+		address, _ = ip.Prefix(min(ip.BitLen(), bits))
 	}
 	return address
 }

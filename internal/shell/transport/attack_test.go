@@ -22,6 +22,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -257,5 +258,31 @@ func TestAFloodFromEverNewAddressesDoesNotSingleOutAJoinerThatTriesAgain(t *test
 	b.enter(again)
 	if flood(100, 160); again.closed {
 		t.Error("it was evicted before its turn")
+	}
+}
+
+func TestAFloodFromAMembersNetworkDoesNotEvictIt(t *testing.T) {
+	b, member := handshakeLimiter{limit: 64}, &remote{ip: net.ParseIP("2001:db8::1")}
+	b.favour(member)
+	b.enter(member)
+	for range 1000 {
+		b.enter(&remote{ip: net.ParseIP("2001:db8::2")})
+	}
+	if member.closed {
+		t.Error("the member was evicted")
+	}
+}
+
+func TestAFloodFromEverNewAddressesEvictsNoJoiner(t *testing.T) {
+	if knownbug.Fails(t, 191, "the joiner was evicted") {
+		return
+	}
+	b, joiner := handshakeLimiter{limit: 64}, &remote{ip: net.IPv4(192, 0, 2, 1)}
+	b.enter(joiner)
+	for i := range 200 {
+		b.enter(&remote{ip: net.IPv4(10, 0, 0, byte(i))})
+	}
+	if joiner.closed {
+		t.Error("the joiner was evicted")
 	}
 }

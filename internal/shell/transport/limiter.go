@@ -52,7 +52,7 @@ func (b *handshakeLimiter) enter(conn net.Conn) (leave func()) {
 		b.remove(evicted)
 		_ = evicted.conn.Close()
 	}
-	g := handshake{conn, b.charge(source.Of(conn))}
+	g := handshake{conn, b.charge(conn)}
 	b.pending = append(b.pending, g)
 	return func() {
 		b.mu.Lock()
@@ -77,8 +77,12 @@ func (b *handshakeLimiter) victim() handshake {
 	return slices.MaxFunc(b.pending, func(x, y handshake) int { return blame(x.share) - blame(y.share) })
 }
 
-// charge counts one more handshake against an address.
-func (b *handshakeLimiter) charge(address netip.Prefix) *share {
+// charge counts one more handshake against an address. A member's is kept apart from its network.
+func (b *handshakeLimiter) charge(conn net.Conn) *share {
+	address := source.Exactly(conn)
+	if !b.members.Has(address) {
+		address = source.Of(conn)
+	}
 	if b.byAddress == nil {
 		b.byAddress = map[netip.Prefix]*share{}
 	}
@@ -103,7 +107,7 @@ func (b *handshakeLimiter) charge(address netip.Prefix) *share {
 func (b *handshakeLimiter) favour(conn net.Conn) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.members.Add(source.Of(conn))
+	b.members.Add(source.Exactly(conn))
 }
 
 func (b *handshakeLimiter) places() int {
