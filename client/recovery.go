@@ -29,6 +29,9 @@ type Recovery struct {
 	// Buckets counts the name buckets that were rebuilt. A name that one of them
 	// created unknown to every survivor is lost, and in no list.
 	Buckets int `json:"rebuilt_buckets"`
+	// Incomplete is set if a successor was lost before it had reported. The lists may then have names
+	// that lost nothing, and lack names that are absent and of which no record is left.
+	Incomplete bool `json:"incomplete,omitempty"`
 	// Horizon is the time up to which operation IDs can no longer run on any of these.
 	Horizon time.Time `json:"receipt_horizon,omitzero"`
 }

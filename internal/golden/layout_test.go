@@ -13,6 +13,7 @@ import (
 // layouts has a digest of the formats of each layout. A line must not change once others may have built it.
 var layouts = map[string]string{
 	"3": "d9d6d9d95b0eb78a",
+	"4": "04f5cf089cd892a6",
 }
 
 func TestGoldenFilesChangeOnlyWithTheLayout(t *testing.T) {

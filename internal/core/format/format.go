@@ -35,7 +35,7 @@ const (
 
 // Layout tells apart builds from before the first release, whose formats differ at the same version.
 // It is in the handshake and the data folder. It rises whenever a golden file changes, until Released is 1.
-const Layout = "3"
+const Layout = "4"
 
 // Range is the versions at which a build can run. Its encoding never changes.
 type Range struct {

@@ -35,4 +35,8 @@ type inventory struct {
 	Held []object.Arrow
 	// Directory and Forwards have those in question, and all that point to a lost shelf.
 	Directory, Forwards []object.Arrow
+	// Unreported has the names that it has held since, and that a lost successor may have revived.
+	// UnreportedAbsent has those instead that it holds as absent. See unreported.
+	Unreported       []object.Key `msg:",omitempty"`
+	UnreportedAbsent []object.Key `msg:",omitempty"`
 }

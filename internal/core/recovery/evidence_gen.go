@@ -11,85 +11,126 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
-	// string "Remains"
-	o = append(o, 0x8b, 0xa7, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x73)
-	o, err = z.Remains.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Remains")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
+	_ = zb0001Mask
+	if z.Unreported == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
-	// string "Ahead"
-	o = append(o, 0xa5, 0x41, 0x68, 0x65, 0x61, 0x64)
-	o, err = z.Ahead.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ahead")
-		return
+	if z.UnreportedAbsent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
-	// string "Term"
-	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-	o = msgp.AppendUint64(o, z.Term)
-	// string "Index"
-	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
-	o = msgp.AppendUint64(o, z.Index)
-	// string "Since"
-	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o, err = z.Since.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	// string "Newest"
-	o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
-	o, err = z.Newest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Newest")
-		return
-	}
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0001 := range z.Buckets {
-		o, err = z.Buckets[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Remains"
+		o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x73)
+		o, err = z.Remains.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Buckets", za0001)
+			err = msgp.WrapError(err, "Remains")
 			return
 		}
-	}
-	// string "CreatedBuckets"
-	o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.CreatedBuckets)))
-	for za0002 := range z.CreatedBuckets {
-		o = msgp.AppendString(o, z.CreatedBuckets[za0002])
-	}
-	// string "Held"
-	o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-	for za0003 := range z.Held {
-		o, err = z.Held[za0003].MarshalMsg(o)
+		// string "Ahead"
+		o = append(o, 0xa5, 0x41, 0x68, 0x65, 0x61, 0x64)
+		o, err = z.Ahead.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Held", za0003)
+			err = msgp.WrapError(err, "Ahead")
 			return
 		}
-	}
-	// string "Directory"
-	o = append(o, 0xa9, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Directory)))
-	for za0004 := range z.Directory {
-		o, err = z.Directory[za0004].MarshalMsg(o)
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Term)
+		// string "Index"
+		o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+		o = msgp.AppendUint64(o, z.Index)
+		// string "Since"
+		o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		o, err = z.Since.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Directory", za0004)
+			err = msgp.WrapError(err, "Since")
 			return
 		}
-	}
-	// string "Forwards"
-	o = append(o, 0xa8, 0x46, 0x6f, 0x72, 0x77, 0x61, 0x72, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Forwards)))
-	for za0005 := range z.Forwards {
-		o, err = z.Forwards[za0005].MarshalMsg(o)
+		// string "Newest"
+		o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+		o, err = z.Newest.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Forwards", za0005)
+			err = msgp.WrapError(err, "Newest")
 			return
+		}
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+		for za0001 := range z.Buckets {
+			o, err = z.Buckets[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets", za0001)
+				return
+			}
+		}
+		// string "CreatedBuckets"
+		o = append(o, 0xae, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.CreatedBuckets)))
+		for za0002 := range z.CreatedBuckets {
+			o = msgp.AppendString(o, z.CreatedBuckets[za0002])
+		}
+		// string "Held"
+		o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+		for za0003 := range z.Held {
+			o, err = z.Held[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Held", za0003)
+				return
+			}
+		}
+		// string "Directory"
+		o = append(o, 0xa9, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Directory)))
+		for za0004 := range z.Directory {
+			o, err = z.Directory[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Directory", za0004)
+				return
+			}
+		}
+		// string "Forwards"
+		o = append(o, 0xa8, 0x46, 0x6f, 0x72, 0x77, 0x61, 0x72, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Forwards)))
+		for za0005 := range z.Forwards {
+			o, err = z.Forwards[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Forwards", za0005)
+				return
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Unreported"
+			o = append(o, 0xaa, 0x55, 0x6e, 0x72, 0x65, 0x70, 0x6f, 0x72, 0x74, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unreported)))
+			for za0006 := range z.Unreported {
+				o, err = z.Unreported[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreported", za0006)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "UnreportedAbsent"
+			o = append(o, 0xb0, 0x55, 0x6e, 0x72, 0x65, 0x70, 0x6f, 0x72, 0x74, 0x65, 0x64, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.UnreportedAbsent)))
+			for za0007 := range z.UnreportedAbsent {
+				o, err = z.UnreportedAbsent[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "UnreportedAbsent", za0007)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -244,6 +285,44 @@ func (z *inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unreported":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreported")
+				return
+			}
+			if cap(z.Unreported) >= int(zb0007) {
+				z.Unreported = (z.Unreported)[:zb0007]
+			} else {
+				z.Unreported = make([]object.Key, zb0007)
+			}
+			for za0006 := range z.Unreported {
+				bts, err = z.Unreported[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreported", za0006)
+					return
+				}
+			}
+		case "UnreportedAbsent":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnreportedAbsent")
+				return
+			}
+			if cap(z.UnreportedAbsent) >= int(zb0008) {
+				z.UnreportedAbsent = (z.UnreportedAbsent)[:zb0008]
+			} else {
+				z.UnreportedAbsent = make([]object.Key, zb0008)
+			}
+			for za0007 := range z.UnreportedAbsent {
+				bts, err = z.UnreportedAbsent[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnreportedAbsent", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -277,6 +356,14 @@ func (z *inventory) Msgsize() (s int) {
 	s += 9 + msgp.ArrayHeaderSize
 	for za0005 := range z.Forwards {
 		s += z.Forwards[za0005].Msgsize()
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0006 := range z.Unreported {
+		s += z.Unreported[za0006].Msgsize()
+	}
+	s += 17 + msgp.ArrayHeaderSize
+	for za0007 := range z.UnreportedAbsent {
+		s += z.UnreportedAbsent[za0007].Msgsize()
 	}
 	return
 }

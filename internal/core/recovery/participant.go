@@ -16,7 +16,8 @@
 // asks all live shelves for their inventories (coordinator.go). They go on working
 // meanwhile (responder.go). The successor then revives what is nowhere else (plan.go).
 // Only the plan's parts are durable, and each makes its objects live like any others,
-// so a new leader or a new successor simply starts again.
+// so a new leader or a new successor simply starts again. A new successor also lists what a lost one
+// had revived (unreported.go).
 package recovery
 
 import (

@@ -167,14 +167,24 @@ func (p *Participant) listNames(work *steps, e *inventory, asked func(object.Key
 			*into = append(*into, a)
 		}
 	}
+	unreported := unreportedIn(view)
 	each(work, slices.Sorted(maps.Keys(left)), func(key object.Key) {
-		if asked(key) && !state.Objects.Has(key) {
+		if state.Objects.Has(key) {
+			return
+		}
+		unreported.note(e, key, left[key], false)
+		if asked(key) {
 			hold(key, left[key])
 		}
 	})
 	walk := state.Walk()
 	work.until(walk.Done, func() {
-		if key := walk.Next(); asked(key) {
+		key := walk.Next()
+		if unreported != 0 {
+			o := state.Objects.Peek(key)
+			unreported.note(e, key, o.Moves, !o.Exists())
+		}
+		if asked(key) {
 			hold(key, state.Objects.Peek(key).Moves)
 		}
 	})

@@ -1205,6 +1205,7 @@ components:
         absent: {$ref: "#/components/schemas/KeyList"}
         lost: {$ref: "#/components/schemas/KeyList"}
         rebuilt_buckets: {type: integer}
+        incomplete: {type: boolean, description: "A successor was lost before it had reported, so a name that is absent may be in no list."}
         receipt_horizon: {type: string, format: date-time, description: No operation ID dated up to this runs on a recovered name.}
     KeyList:
       type: object
