@@ -8,7 +8,7 @@ Found by: a tester of the fix of [bug 285](bug-285-strangers-keep-far-proxies-ap
 
 **Cause.** The port counted a whole network as one address, so the member shared the flood's fate.
 
-**Fix.** A member's exact address counts by itself.
+**Fix.** Within a network, the exact address that has most loses one. A member's known address counts by itself. That alone did not cure the case, where the member came from another address than it was dialed at.
 
 **Test.** `TestAFloodFromAMembersNetworkDoesNotEvictIt`.
 

@@ -262,14 +262,22 @@ func TestAFloodFromEverNewAddressesDoesNotSingleOutAJoinerThatTriesAgain(t *test
 }
 
 func TestAFloodFromAMembersNetworkDoesNotEvictIt(t *testing.T) {
-	b, member := handshakeLimiter{limit: 64}, &remote{ip: net.ParseIP("2001:db8::1")}
-	b.favour(member)
-	b.enter(member)
-	for range 1000 {
-		b.enter(&remote{ip: net.ParseIP("2001:db8::2")})
-	}
-	if member.closed {
-		t.Error("the member was evicted")
+	for _, known := range []bool{true, false} {
+		b, member := handshakeLimiter{limit: 64}, &remote{ip: net.ParseIP("2001:db8::1")}
+		if known {
+			b.favour(member)
+		}
+		b.enter(member)
+		for i := range 1000 {
+			stranger := net.ParseIP("2001:db8::100")
+			if known { // and so safe from many addresses too
+				stranger[15] = byte(i)
+			}
+			b.enter(&remote{ip: stranger})
+		}
+		if member.closed {
+			t.Errorf("the member was evicted; its address was known: %v", known)
+		}
 	}
 }
 

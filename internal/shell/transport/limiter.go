@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -34,12 +35,14 @@ type handshakeLimiter struct {
 type handshake struct {
 	conn  net.Conn
 	share *share
+	host  netip.Prefix // its exact address
 }
 
 // share is what one address has under way.
 type share struct {
 	address    netip.Prefix
 	handshakes int
+	byHost     map[netip.Prefix]int
 	past       int // counts like so many more
 }
 
@@ -52,7 +55,7 @@ func (b *handshakeLimiter) enter(conn net.Conn) (leave func()) {
 		b.remove(evicted)
 		_ = evicted.conn.Close()
 	}
-	g := handshake{conn, b.charge(conn)}
+	g := b.charge(conn)
 	b.pending = append(b.pending, g)
 	return func() {
 		b.mu.Lock()
@@ -74,24 +77,30 @@ func (b *handshakeLimiter) victim() handshake {
 		worstPast = reputation
 	}
 	blame := func(s *share) int { return s.handshakes + min(s.past, worstPast) }
-	return slices.MaxFunc(b.pending, func(x, y handshake) int { return blame(x.share) - blame(y.share) })
+	return slices.MaxFunc(b.pending, func(x, y handshake) int {
+		if x.share == y.share {
+			return cmp.Compare(x.share.byHost[x.host], y.share.byHost[y.host])
+		}
+		return cmp.Compare(blame(x.share), blame(y.share))
+	})
 }
 
 // charge counts one more handshake against an address. A member's is kept apart from its network.
-func (b *handshakeLimiter) charge(conn net.Conn) *share {
-	address := source.Exactly(conn)
-	if !b.members.Has(address) {
-		address = source.Of(conn)
+func (b *handshakeLimiter) charge(conn net.Conn) handshake {
+	host, address := source.Exactly(conn), source.Of(conn)
+	if b.members.Has(host) {
+		address = host
 	}
 	if b.byAddress == nil {
 		b.byAddress = map[netip.Prefix]*share{}
 	}
 	s := b.byAddress[address]
 	if s == nil {
-		s = &share{address: address}
+		s = &share{address: address, byHost: map[netip.Prefix]int{}}
 		b.byAddress[address] = s
 	}
 	s.handshakes++
+	s.byHost[host]++
 	switch {
 	case b.members.Has(address):
 		s.past = -reputation
@@ -100,7 +109,7 @@ func (b *handshakeLimiter) charge(conn net.Conn) *share {
 	case len(b.pending) > b.places()/2:
 		b.suspects.Add(address)
 	}
-	return s
+	return handshake{conn, s, host}
 }
 
 // favour notes that a member is at the other end of a connection.
@@ -120,6 +129,9 @@ func (b *handshakeLimiter) places() int {
 func (b *handshakeLimiter) remove(g handshake) {
 	if i := slices.Index(b.pending, g); i >= 0 {
 		b.pending = slices.Delete(b.pending, i, i+1)
+		if g.share.byHost[g.host]--; g.share.byHost[g.host] == 0 {
+			delete(g.share.byHost, g.host)
+		}
 		g.share.handshakes--
 		if g.share.handshakes == 0 {
 			delete(b.byAddress, g.share.address)
