@@ -8,7 +8,7 @@ Found by: a tester of the operator's tools
 
 **Cause.** Only the wait for an answer's head had a limit.
 
-**Fix.** A connection to S3 fails once nothing has moved on it for `--patience`, or for a minute in `backup` and `verify-backup`.
+**Fix.** A connection to S3 fails once nothing has moved on it for `--patience`, or for a minute in `backup` and `verify-backup`. A request that gets no answer at all is tried ten times, as before.
 
 **Test.** `TestAServiceThatGoesSilentInMidFileIsGivenUp`.
 

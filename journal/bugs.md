@@ -250,3 +250,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [299](bug-299-joiners-behind-one-address.md) | A trickle of strangers kept out proxies that joined from one address | fixed |
 | [301](bug-301-a-flood-from-a-members-network.md) | A flood from a member's own IPv6 network kept it from linking | fixed |
 | [300](bug-300-a-lost-successor-takes-its-report-along.md) | If a recovery's successor was lost too, objects that had lost writes were in no report | fixed |
+| [302](bug-302-queued-log-lines-lost-at-exit.md) | An exit threw away the log's queued lines | fixed |

@@ -10,6 +10,7 @@ import (
 const (
 	logPatience = 250 * time.Millisecond
 	logBacklog  = 4096 // lines
+	logLastCall = 10 * time.Second
 )
 
 // logWriter keeps a proxy going when the reader of its log stalls. As a rule a line is written before Write
@@ -44,6 +45,13 @@ func (w *logWriter) Write(text []byte) (int, error) {
 		}
 	}
 	return len(text), nil
+}
+
+// drain gives a reader that is behind some time to catch up, before the program ends.
+func (w *logWriter) drain() {
+	for began := time.Now(); w.unwritten.Load() > 0 && time.Since(began) < logLastCall; {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // copyTo runs for as long as the program does. Once it has caught up, it reports how many lines were dropped.

@@ -28,3 +28,22 @@ func TestAStalledLogHoldsUpOneLineAndCountsThoseItDrops(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExitWaitsForASlowLogButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, pipe := io.Pipe()
+		w := newLogWriter()
+		defer close(w.lines)
+		go w.copyTo(pipe, nil)
+		for range 3 {
+			_, _ = w.Write([]byte("\n"))
+		}
+		if w.drain(); w.unwritten.Load() != 3 {
+			t.Fatal("the log has not stalled")
+		}
+		time.AfterFunc(logLastCall/2, func() { _, _ = io.CopyN(io.Discard, reader, 3) })
+		if w.drain(); w.unwritten.Load() != 0 {
+			t.Error("lines are left")
+		}
+	})
+}

@@ -27,6 +27,7 @@ type serveOptions struct {
 	server.Config
 	configFile, joinTokenFile string
 	logLevel, logFormat       string
+	logOutput                 *logWriter
 }
 
 func newServe() *cobra.Command {
@@ -51,6 +52,7 @@ or from a TOML file (join-token = "..."), in that order.`,
 			if err := o.complete(cmd.Flags()); err != nil {
 				return err
 			}
+			defer o.logOutput.drain()
 			runtimetune.Tune(o.Memory.Heap())
 			return server.Run(untilSignal(), o.Config)
 		},
@@ -117,17 +119,17 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 			return err
 		}
 	}
-	o.Log, err = newLogger(o.logLevel, o.logFormat)
+	o.logOutput = newLogWriter()
+	o.Log, err = newLogger(o.logOutput, o.logLevel, o.logFormat)
 	return err
 }
 
-func newLogger(levelName, format string) (*slog.Logger, error) {
+func newLogger(out *logWriter, levelName, format string) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
 		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", levelName)
 	}
 	options := &slog.HandlerOptions{Level: level}
-	out := newLogWriter()
 	var log *slog.Logger
 	switch format {
 	case "text":
