@@ -209,3 +209,31 @@ The tester of that fix, who wrote neither it nor the test, proposed the change.
 |---|---|
 | `test_a_write_returns_to_a_proxy_that_failed_at_once_before_it_has_tried_all_silent_ones` no longer shortens `AVOID_FOR` to 0.5 s | As strict: it has the same proxies and timeout, and still fails on the client of da49e8e8. The patch also shrank a step of loss to 0.25 s, so a first answer that a busy machine held up for that long counted as silence, and the test failed |
 | The three other tests that patch `AVOID_FOR` are unchanged | They need the patch, and none needs a failure to be prompt. Each passes with its proxies' answers held up |
+
+## From 408db632 to 748da103
+By somebody who wrote none of it: by reading, and by running the breakages about floods and tiny objects, which are all caught.
+No existing test lost a check. Limits, timing, workloads and seeds are the same, but for what is recorded here and in the two sections before. `docs/guarantees.md` is unchanged.
+
+| Change | Verdict |
+|---|---|
+| The tests of [bug 252](bug-252-copies-share-a-slow-link.md) share their steps with new controls, in all three clients | Stricter. The expected failures have the same URLs, sizes and timeouts |
+| TypeScript's `behindSilentProxies` also answers a watch | As strict: a write gets the same answer |
+| `suspects.has` is `suspects.Has`, in one test and one breakage | A new name only |
+| The transport's test cluster takes a logger | As strict |
+| The breakage "a flood from many addresses pushes a member's handshake out" follows the fix of bug 299 | As strict: it still takes away all of an address's past |
+| `TestAStrangersLargeCertificateIsNotKept` is unchanged, but the fix of bug 298 refuses its certificate for its URIs | **It covers less.** It passes without the limit of 4 KiB, and so do the tests of package `pki` |
+| `TestAFloodFromAMembersNetworkDoesNotEvictIt` has two cases | As strict or stricter: the flood from one address now meets a member that is not yet known, and a known one meets 256 addresses |
+| The golden files have layout 4 | As [a change of format](../CONTRIBUTING.md#a-change-of-format) asks. The digest of layout 3 stays |
+| `audit/PROMISES.md` | No promise is reworded or dropped. Six rows name more scenarios |
+
+**These promises became weaker.** None of these sentences is a fix.
+
+| Where | What is weaker |
+|---|---|
+| README, bug 289; `docs/recovery.md` | Proxies that `recover-atlas` named were to exit when the cut ends. Now both sides may run on and answer wrongly, and the operator must keep the named ones from starting. The bug is open and has its expected failure |
+| README, bug 191 | It now covers joins at the peer port, from hundreds of addresses. That has an expected failure too |
+| README, bug 252 | The fix of bug 278 widened it: puts of 96 and 105 kB that succeeded end as unknown. No cure of that was tried, and no test is about that range |
+| `docs/recovery.md`, `incomplete` | After a lost successor, an absent name may be in no list, and `lost` may have names that lost nothing. The report says so, where it used to be silent ([bug 300](bug-300-a-lost-successor-takes-its-report-along.md)). What is left has no known issue and no expected failure |
+| `docs/recovery.md`, the time of a recovery | "About 20 seconds" is now minutes for a large shelf, as [bug 254](bug-254-recovering-a-large-shelf.md) had found |
+| `docs/callers.md` | `issuer add` may be refused if the issuers change during its fetch |
+| `--tls-name` | A proxy with over 6 KiB of hosts no longer starts ([bug 298](bug-298-many-tls-names-break-links.md)) |
