@@ -10,6 +10,6 @@ Found by: a tester of the fix of [bug 77](bug-77-strangers-at-the-peer-port.md)
 
 **Fix.** The handshake fails if the certificates name a URI, or have over 4 KiB beside their hosts. Counting the hosts too caused [bug 298](bug-298-many-tls-names-break-links.md).
 
-**Test.** `TestAStrangersLargeCertificateIsNotKept`.
+**Tests.** `TestAStrangersLargeCertificateIsNotKept`, `TestAChainMayNotBeLargeInOtherWays`.
 
 **Cost.** None.

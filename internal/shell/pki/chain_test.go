@@ -27,3 +27,10 @@ func TestAChainMayHaveManyHosts(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAChainMayNotBeLargeInOtherWays(t *testing.T) {
+	cert := &x509.Certificate{Raw: make([]byte, largestChain/2+1)}
+	if checkChainSize(tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert, cert}}) == nil {
+		t.Error("it is kept")
+	}
+}
