@@ -8,9 +8,9 @@ Found by: two attempts to break the fix of [bug 275](bug-275-a-newcomer-has-unli
 
 **Cause.** Adoption did not ask for room, and the layout made a shelf's home a voter without asking either.
 
-**Fix.** A proxy passes over an orphan that it has no room for, and waits for its own first report before it adopts one with data. The layout checks a home like any other
-new voter, which also covers one that comes back with less memory.
+**Fix.** A proxy passes over an orphan that it has no room for, and waits for its own first report before it adopts one with data. A check of the home in the layout
+caused [bug 303](bug-303-a-home-never-gets-its-shelf.md) and was undone, which leaves [bug 305](bug-305-a-home-returns-with-less-memory.md).
 
-**Test.** `TestANewcomerAdoptsAShelfOnlyIfItHasRoom`, `TestAHomeThatReturnsWithLessMemoryWaitsForRoom`.
+**Test.** `TestANewcomerAdoptsAShelfOnlyIfItHasRoom`.
 
-**Cost.** Where memory is limited, an adoption waits for that report. A home without room is no voter of its shelf until it has room, and another proxy holds the shelf.
+**Cost.** Where memory is limited, an adoption waits for that report.

@@ -251,3 +251,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [301](bug-301-a-flood-from-a-members-network.md) | A flood from a member's own IPv6 network kept it from linking | fixed |
 | [300](bug-300-a-lost-successor-takes-its-report-along.md) | If a recovery's successor was lost too, objects that had lost writes were in no report | fixed |
 | [302](bug-302-queued-log-lines-lost-at-exit.md) | An exit threw away the log's queued lines | fixed |
+| [303](bug-303-a-home-never-gets-its-shelf.md) | A replacement or a returning home never got its own shelf | fixed |
+| [305](bug-305-a-home-returns-with-less-memory.md) | A home that returns with less memory gets its shelf without room for it | **open** |

@@ -237,3 +237,9 @@ No existing test lost a check. Limits, timing, workloads and seeds are the same,
 | `docs/recovery.md`, the time of a recovery | "About 20 seconds" is now minutes for a large shelf, as [bug 254](bug-254-recovering-a-large-shelf.md) had found |
 | `docs/callers.md` | `issuer add` may be refused if the issuers change during its fetch |
 | `--tls-name` | A proxy with over 6 KiB of hosts no longer starts ([bug 298](bug-298-many-tls-names-break-links.md)) |
+
+## A home's room
+| Test or promise | Change |
+|---|---|
+| `TestAHomeThatReturnsWithLessMemoryWaitsForRoom` | Its steps and demands are the same. It is expected to fail ([bug 305](bug-305-a-home-returns-with-less-memory.md)), since its part of a fix caused [bug 303](bug-303-a-home-never-gets-its-shelf.md) and was undone |
+| `docs/operations.md`, room | It no longer says that a proxy returns to its shelf only with room, which came with that part |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -121,6 +122,9 @@ func TestANewcomerAdoptsAShelfOnlyIfItHasRoom(t *testing.T) {
 }
 
 func TestAHomeThatReturnsWithLessMemoryWaitsForRoom(t *testing.T) {
+	if knownbug.Fails(t, 305, "it was given a shelf that it has no room for") {
+		return
+	}
 	story.Run(t, func(s *story.Stage) {
 		id, _ := cramp(s)
 		home, key := s.Machine("osaka-2"), s.UnusedKey("osaka-2")

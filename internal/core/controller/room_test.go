@@ -121,3 +121,21 @@ func TestARecoveryPrefersProxiesWithRoomButWaitsForNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeVotesThoughAnotherShelfHasTakenItsRoom(t *testing.T) {
+	f := newFixture()
+	a := f.withShelves()
+	for _, p := range a.Proxies {
+		f.news.proxy(p.ID).share = large
+	}
+	s := a.Shelf(1)
+	s.Voters = leftOut(slices.Clone(s.Voters), []object.ProxyID{s.Home})
+	l := newLayout(a)
+	l.room = &room{next: a, news: f.news, sizes: map[object.ShelfID]int{s.ID: large * 2 / 5}, bytes: map[object.ProxyID]int{s.Home: large * 2 / 5}}
+	if !l.room.lacks(s.Home, s) {
+		t.Fatal("the home has room")
+	}
+	if voters := l.voters(s); !slices.Contains(voters, s.Home) {
+		t.Errorf("the voters %v leave out the home, %d", voters, s.Home)
+	}
+}
