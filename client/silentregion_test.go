@@ -263,6 +263,7 @@ type beating struct {
 	done   <-chan struct{}
 	events string
 	until  time.Time
+	stalls bool // at that time it falls silent, and does not break
 }
 
 func (b *beating) Read(p []byte) (int, error) {
@@ -275,6 +276,9 @@ func (b *beating) Read(p []byte) (int, error) {
 		}
 	}
 	if time.Now().After(b.until) {
+		if b.stalls {
+			<-b.done
+		}
 		return 0, io.EOF
 	}
 	n := copy(p, b.events)
@@ -287,11 +291,12 @@ func (b *beating) Read(p []byte) (int, error) {
 type streams struct {
 	restart time.Duration
 	broke   time.Time
+	stalls  bool
 }
 
 func (s *streams) RoundTrip(r *http.Request) (*http.Response, error) {
 	const k = "event: object\ndata: {\"key\":\"k\",\"version\":7}\n\n"
-	body := &beating{done: r.Context().Done(), until: time.Now().Add(time.Minute)}
+	body := &beating{done: r.Context().Done(), until: time.Now().Add(time.Minute), stalls: s.stalls}
 	switch {
 	case r.URL.Host == "silent":
 		return silentRegion{}.RoundTrip(r)
@@ -360,6 +365,14 @@ func TestProxiesThatServeHalfAWatchDoNotHideTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if _, stated := new(streams).watch(t, "half half half dead dead dead silent silent silent up"); !stated {
 			t.Error("one key got no state")
+		}
+	})
+}
+
+func TestAWatchReturnsToAProxyThatStalledBeforeItHasTriedAllSilentOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if stale, _ := (&streams{restart: 4 * time.Second, stalls: true}).watch(t, "up"+strings.Repeat(" silent", 9)); stale > 8*time.Second {
+			t.Errorf("it was stale for %v", stale)
 		}
 	})
 }

@@ -163,9 +163,9 @@ func (w *watch) choose() int {
 	return proxy
 }
 
-// liveKeys counts the keys that a stream served up to its end. One that fell silent served none.
+// liveKeys counts the keys that a stream served up to its end, or until it fell silent.
 func (w *watch) liveKeys() (live int) {
-	if time.Since(w.heardAt) > watchSilence*2/3 {
+	if w.heardAt.IsZero() {
 		return 0
 	}
 	for _, key := range w.keys {

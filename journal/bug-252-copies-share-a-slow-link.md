@@ -17,7 +17,7 @@ That caused [bug 263](bug-263-large-put-fails-with-a-silent-region.md), which ne
 It passed the tests of this bug and of bug 263. But behind five proxies that answer `/healthz` and nothing else, a large put was unknown after 30 s, where now it succeeds.
 So it was if only one attempt of the operation went alone.
 
-**The fix of [bug 278](bug-278-three-silent-proxies-use-up-a-short-timeout.md) widened it,** which a tester of that fix found as bug 294. An upload that is still under way after two fifths of the timeout looks like silence, and earns more copies.
+**The fix of [bug 278](bug-278-three-silent-proxies-use-up-a-short-timeout.md) widened it,** which a tester of that fix found as [bug 294](bug-294-more-copies-on-a-slow-link.md). An upload that is still under way after two fifths of the timeout looks like silence, and earns more copies.
 These are runs of `fletch put` with its timeout of 10 s, and nine healthy URLs behind one link of 30 kB/s, four of each:
 
 | Size, and time alone | Before that fix | With it |
@@ -26,7 +26,7 @@ These are runs of `fletch put` with its timeout of 10 s, and nine healthy URLs b
 | 96 kB, 3.2 s, and 105 kB, 3.5 s | succeeds, 3 copies | unknown, 9 copies |
 | 126 kB, 4.2 s | unknown, 6 copies | unknown, 9 copies |
 
-With three URLs, 105 kB still succeeds. No cure was tried: to give up places only for small bodies would bring bug 278 back for large ones.
+With three URLs, 105 kB still succeeds.
 
 **Left to try.** Put off a copy only while bytes are seen to move. That is plain for an answer. For a body, `fetch` reports no progress, and the kernel's buffers hide it.
 

@@ -18,7 +18,7 @@ A command that has only one attempt, such as `token create`, now goes to the pro
 `TestProxiesThatAnswerOthersGetOnlyThreeCopies` and `TestARefusalBehindASilentRegionLeavesAWriteUnknown` guard the limits.
 
 **Cost.** With a timeout of 10 s, a client that hears nothing at all sends up to eight copies, where it sent three. A slow upload looks like that too,
-so with such a timeout and over three URLs, [bug 252](bug-252-copies-share-a-slow-link.md) begins at about 3 s of transfer, where it began at about 4 (measured, as bug 294: puts of 3.2 and 3.5 s now end unknown).
+so with such a timeout and over three URLs, [bug 252](bug-252-copies-share-a-slow-link.md) begins at about 3 s of transfer, where it began at about 4 (measured, as [bug 294](bug-294-more-copies-on-a-slow-link.md): puts of 3.2 and 3.5 s now end unknown).
 The fix stays, since this bug failed every command and needed only the loss of a region.
 A timeout still bounds the search: 10 s reach the eighth URL, and the fifth for an admin's request.
 

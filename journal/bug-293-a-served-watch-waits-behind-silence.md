@@ -8,7 +8,7 @@ Found by: a tester of the fix of [bug 280](bug-280-clients-circle-among-silent-p
 
 **Cause.** Every long stream counted as 3 s of loss, also one that had served to its end. So its proxy ranked as a silent one.
 
-**Fix.** In all three clients, a stream that served every key to its end counts as lost only from its last event or heartbeat. One that fell silent counts as before.
+**Fix.** In all three clients, a stream that served every key to its end counts as lost only from its last event or heartbeat. One that fell silent was left to [bug 304](bug-304-a-stalled-watch-waits-behind-silence.md).
 The rule of [bug 297](bug-297-a-stranded-key-silences-a-watch.md) also brings the watch back after the first silent proxy: in that case after 3.2 s.
 
 **Test.** `TestAWatchReturnsToTheProxyThatServedItBeforeItHasTriedAllSilentOnes`, and its likes in TypeScript and Python.

@@ -246,6 +246,8 @@ and the README describes [those that are open](../README.md#known-issues).
 | [296](bug-296-restore-waits-for-ever-on-s3.md) | A restore waited for ever on an S3 service that went silent | fixed |
 | [293](bug-293-a-served-watch-waits-behind-silence.md) | After one broken connection, a watch tried every silent proxy before the healthy one | fixed |
 | [297](bug-297-a-stranded-key-silences-a-watch.md) | One stranded key kept a watch at silent proxies, so its other keys got no news | fixed |
+| [294](bug-294-more-copies-on-a-slow-link.md) | With a short timeout, a slow upload earns copies that keep it from finishing | **open** |
+| [304](bug-304-a-stalled-watch-waits-behind-silence.md) | After a stall at its healthy proxy, a watch tried every silent one first | fixed |
 | [298](bug-298-many-tls-names-break-links.md) | With many `--tls-name`, a rotation broke the links between proxies | fixed |
 | [299](bug-299-joiners-behind-one-address.md) | A trickle of strangers kept out proxies that joined from one address | fixed |
 | [301](bug-301-a-flood-from-a-members-network.md) | A flood from a member's own IPv6 network kept it from linking | fixed |

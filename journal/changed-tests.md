@@ -232,7 +232,7 @@ No existing test lost a check. Limits, timing, workloads and seeds are the same,
 |---|---|
 | README, bug 289; `docs/recovery.md` | Proxies that `recover-atlas` named were to exit when the cut ends. Now both sides may run on and answer wrongly, and the operator must keep the named ones from starting. The bug is open and has its expected failure |
 | README, bug 191 | It now covers joins at the peer port, from hundreds of addresses. That has an expected failure too |
-| README, bug 252 | The fix of bug 278 widened it: puts of 96 and 105 kB that succeeded end as unknown. No cure of that was tried, and no test is about that range |
+| README, bug 252 | The fix of bug 278 widened it: puts of 96 and 105 kB that succeeded end as unknown. That is now [bug 294](bug-294-more-copies-on-a-slow-link.md), with an attempt and a test of its own |
 | `docs/recovery.md`, `incomplete` | After a lost successor, an absent name may be in no list, and `lost` may have names that lost nothing. The report says so, where it used to be silent ([bug 300](bug-300-a-lost-successor-takes-its-report-along.md)). What is left has no known issue and no expected failure |
 | `docs/recovery.md`, the time of a recovery | "About 20 seconds" is now minutes for a large shelf, as [bug 254](bug-254-recovering-a-large-shelf.md) had found |
 | `docs/callers.md` | `issuer add` may be refused if the issuers change during its fetch |

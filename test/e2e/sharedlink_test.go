@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -13,8 +14,11 @@ import (
 	"github.com/halden-market/fletch/internal/knownbug"
 )
 
-// sharedLink is shared by all attempts. Alone, one needs 7 s for the body of a put or the answer to a get.
-type sharedLink struct{ users atomic.Int64 }
+// sharedLink is shared by all attempts. Alone, one needs so long for the body of a put or the answer to a get.
+type sharedLink struct {
+	alone time.Duration
+	users atomic.Int64
+}
 
 func (l *sharedLink) RoundTrip(r *http.Request) (*http.Response, error) {
 	rest := strings.NewReader(`{"key":"k","version":7}`)
@@ -38,7 +42,7 @@ func (c crossing) Read([]byte) (int, error) {
 	const tick = 100 * time.Millisecond
 	c.link.users.Add(1)
 	defer c.link.users.Add(-1)
-	for left := 7 * time.Second; left > 0; left -= tick / time.Duration(c.link.users.Load()) {
+	for left := c.link.alone; left > 0; left -= tick / time.Duration(c.link.users.Load()) {
 		select {
 		case <-c.request.Context().Done():
 			return 0, c.request.Context().Err()
@@ -62,7 +66,7 @@ func TestCopiesOfALargeRequestDoNotShareASlowLinkForEver(t *testing.T) {
 
 func putAndGetOverSharedLink(t *testing.T, urls ...string) {
 	synctest.Test(t, func(t *testing.T) {
-		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: &sharedLink{}})
+		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: &sharedLink{alone: 7 * time.Second}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -71,6 +75,35 @@ func putAndGetOverSharedLink(t *testing.T, urls ...string) {
 		}
 		if _, err := c.Get(t.Context(), "k"); err != nil {
 			t.Errorf("a get: %v", err)
+		}
+	})
+}
+
+// The control of the next test.
+func TestAShortTimeoutIsEnoughForASlowPutToThreeURLs(t *testing.T) {
+	putWithinTenSeconds(t, 3)
+}
+
+func TestAShortTimeoutIsEnoughForASlowPutToNineURLs(t *testing.T) {
+	if knownbug.Fails(t, 294, `a put: `) {
+		return
+	}
+	putWithinTenSeconds(t, 9)
+}
+
+func putWithinTenSeconds(t *testing.T, proxies int) {
+	synctest.Test(t, func(t *testing.T) {
+		var urls []string
+		for i := range proxies {
+			urls = append(urls, fmt.Sprintf("http://p%d", i))
+		}
+		link := &sharedLink{alone: 3500 * time.Millisecond}
+		c, err := client.New(client.Config{URLs: urls, Token: "t", Timeout: 10 * time.Second, Transport: link})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Put(t.Context(), "k", strings.Repeat("x", 105_000)); err != nil {
+			t.Errorf("a put: %v", err)
 		}
 	})
 }

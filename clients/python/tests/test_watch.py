@@ -124,3 +124,6 @@ class Watches(Case):
 
     def test_a_stranded_key_does_not_keep_it_at_silent_proxies(self):
         self.expect_return(stream(state(1), ("stale", {"key": "j"}), then=heartbeats), ["k", "j"])
+
+    def test_it_returns_to_a_proxy_that_stalled_before_it_has_tried_all_silent_ones(self):
+        self.expect_return(stream(state(1), then=silence), ["k"])

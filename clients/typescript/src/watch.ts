@@ -89,7 +89,7 @@ export class Watch<T> {
       const { problem } = yield* this.#connect(proxy.url, signal);
       if (signal?.aborted) return;
       const now = performance.now();
-      const live = this.#liveKeys(now);
+      const live = this.#liveKeys();
       if (!lacksToken(problem)) {
         if (permanent(problem)) throw new FletchError(problem);
         proxy.failedAt = now;
@@ -111,9 +111,9 @@ export class Watch<T> {
     return refuge.proxy;
   }
 
-  /** Counts the keys that a stream served up to its end. One that fell silent served none. */
-  #liveKeys(now: number): number {
-    if (now - this.#heardAt > (silenceMs * 2) / 3) return 0;
+  /** Counts the keys that a stream served up to its end, or until it fell silent. */
+  #liveKeys(): number {
+    if (this.#heardAt === -Infinity) return 0;
     return [...this.#keys.values()].filter((key) => key.stated && !key.doubted).length;
   }
 

@@ -29,14 +29,15 @@ async function watch(t: TestContext, count: number, ...proxies: Step[]): Promise
   return seen;
 }
 
-/** Expects a watch to be back at its first proxy before it has tried all of six silent ones. That proxy's first stream beats for so long. */
-async function expectReturn(t: TestContext, keys: string[], first: string, lastsMs: number): Promise<void> {
+/** Expects a watch to be back at its first proxy before it has tried all of six silent ones. That proxy's first stream beats for so long, or else stalls. */
+async function expectReturn(t: TestContext, keys: string[], first: string, lastsMs?: number): Promise<void> {
   const asked: string[] = [];
   const server = createServer((request, response) => {
     asked.push(request.url?.[1] ?? "");
     if (asked.at(-1) !== "0") return;
     if (asked.length > 1) return void response.end(object(2));
     response.write(first);
+    if (lastsMs === undefined) return;
     const until = performance.now() + lastsMs;
     const beat = setInterval(() => (performance.now() < until ? response.write(":\n\n") : response.destroy()), 100);
     response.on("close", () => clearInterval(beat));
@@ -69,6 +70,8 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
   });
 
   test("returns to the proxy that served it before it has tried all silent ones", (t) => expectReturn(t, ["k"], object(1), 3_000));
+
+  test("returns to a proxy that stalled before it has tried all silent ones", (t) => expectReturn(t, ["k"], object(1)));
 
   test("is not kept at silent proxies by a stranded key", (t) => expectReturn(t, ["k", "j"], object(1) + stale.replace('"k"', '"j"'), Infinity));
 

@@ -1,0 +1,21 @@
+# Bug 294: with a short timeout, a slow upload earns copies that keep it from finishing
+
+Known issue: With a short timeout, such as the command line's 10 s, and more than three URLs behind one slow link, a write that alone takes about 3 to 4 s to send ends as "unknown", though it succeeds with three URLs. Give such a client fewer URLs, or a longer timeout.
+
+State: open
+
+Found by: a tester of the fix of [bug 278](bug-278-three-silent-proxies-use-up-a-short-timeout.md), which caused it
+
+**How it showed.** With nine healthy URLs behind one link of 30 kB/s, `fletch put` of 96 or 105 kB ended unknown, after nine copies. Before that fix it succeeded, with three.
+[Bug 252](bug-252-copies-share-a-slow-link.md), which this widens, has the table.
+
+**Cause.** An upload that is still under way after two fifths of the timeout looks like silence, and gives up its place to another copy.
+
+**An attempt that failed,** in the Go client. An attempt with a body of over 8 KiB kept its place. That passed the test of this bug.
+But a put of 105 kB behind three silent proxies was then unknown after its 10 s, which is bug 278 again.
+
+**Not chosen.** To keep the place only if some of the body has been taken. The kernel takes it for a silent proxy too: on loopback, a socket that nobody read took all 105 kB at once. And `fetch` reports no progress.
+
+**Why the fix of bug 278 stays.** That bug failed every command, of any size, and needed only the loss of a region. This one needs a slow link and a body in a narrow range of sizes.
+
+**Test.** `TestAShortTimeoutIsEnoughForASlowPutToNineURLs` is expected to fail. Its control, with three URLs, must pass.
