@@ -243,3 +243,17 @@ No existing test lost a check. Limits, timing, workloads and seeds are the same,
 |---|---|
 | `TestAHomeThatReturnsWithLessMemoryWaitsForRoom` | Its steps and demands are the same. It is expected to fail ([bug 305](bug-305-a-home-returns-with-less-memory.md)), since its part of a fix caused [bug 303](bug-303-a-home-never-gets-its-shelf.md) and was undone |
 | `docs/operations.md`, room | It no longer says that a proxy returns to its shelf only with room, which came with that part |
+
+## From 748da103 to cad86041
+By somebody who wrote none of it: by reading, and by running the Go tests of bugs 252, 293, 294, 303, 304 and 305. The three that are expected to fail show their symptoms.
+No limit, timing, workload or seed has changed, nor any breakage, `audit/PROMISES.md` or `docs/guarantees.md`. One test no longer has to pass.
+
+| Change | Verdict |
+|---|---|
+| `TestAHomeThatReturnsWithLessMemoryWaitsForRoom` is expected to fail | **It guards less,** as the section before says. Its steps are the same, but it now ends before its put and the home's return. It stands, since the fix that it tested caused a worse bug and was undone |
+| `sharedLink` takes the time of a transfer | As strict: the tests of bug 252 keep their 7 s |
+| `beating` and `streams` in Go, and `expectReturn` in TypeScript, can stall | As strict: only the new tests ask for that |
+| `TestAChainMayNotBeLargeInOtherWays` is new | It tests the limit of 4 KiB, which `TestAStrangersLargeCertificateIsNotKept` had ceased to cover |
+| `docs/operations.md` and the README on a home's room | **A weaker promise,** and no fix: [bug 305](bug-305-a-home-returns-with-less-memory.md) is open, with a failed attempt and an expected failure |
+| The README names [bug 294](bug-294-more-copies-on-a-slow-link.md) | No further weakening. It has a failed attempt, an expected failure and a control |
+| [Bug 69](bug-69-retry-after-a-recovery.md) records that `TestRecoveryUnderLoad` misses its limit by 30 s with `-recovery.first 31492013` | The test is not eased, but **that seed fails,** and is recorded only as a cost. It has no expected failure. The seeds that run by default are 1 to 6 |
