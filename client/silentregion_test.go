@@ -292,6 +292,7 @@ type streams struct {
 	restart time.Duration
 	broke   time.Time
 	stalls  bool
+	mute    bool // until its restart it does not even refuse
 }
 
 func (s *streams) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -305,6 +306,9 @@ func (s *streams) RoundTrip(r *http.Request) (*http.Response, error) {
 	case r.URL.Host == "up" && time.Since(s.broke) > s.restart:
 		body.events = k + strings.Replace(k, `"k"`, `"j"`, 1)
 		s.broke = body.until
+	case s.mute:
+		<-r.Context().Done()
+		return nil, r.Context().Err()
 	default:
 		return inMemory(unavailable).RoundTrip(r)
 	}
@@ -372,6 +376,14 @@ func TestProxiesThatServeHalfAWatchDoNotHideTheRest(t *testing.T) {
 func TestAWatchReturnsToAProxyThatStalledBeforeItHasTriedAllSilentOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if stale, _ := (&streams{restart: 4 * time.Second, stalls: true}).watch(t, "up"+strings.Repeat(" silent", 9)); stale > 8*time.Second {
+			t.Errorf("it was stale for %v", stale)
+		}
+	})
+}
+
+func TestAStallThatOutlastsAWatchsReturnCostsOneRoundOfSilentProxies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if stale, _ := (&streams{restart: 20 * time.Second, stalls: true, mute: true}).watch(t, "up"+strings.Repeat(" silent", 9)); stale > time.Minute {
 			t.Errorf("it was stale for %v", stale)
 		}
 	})

@@ -118,7 +118,8 @@ func (p *pulse) old() bool { return time.Since(p.at) > watchSilence }
 func (w *watch) run(ctx context.Context) *Error {
 	began := time.Now()
 	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
-		proxy, opened := w.choose(), time.Now()
+		proxy, returning := w.choose()
+		opened := time.Now()
 		w.heardAt = time.Time{}
 		end := w.client.tokens.use(ctx, func(token string) result { return w.follow(ctx, w.client.proxies.urls[proxy], token) })
 		if ctx.Err() != nil {
@@ -147,20 +148,20 @@ func (w *watch) run(ctx context.Context) *Error {
 		case <-ctx.Done():
 		case <-time.After(backoff(pause, end.err.RetryAfter, 0)):
 		}
-		if !lacksToken(end.err) {
+		if !lacksToken(end.err) && (live > 0 || !returning) { // a vain return is the same outage, and counts once
 			w.leave(proxy, opened, live)
 		}
 	}
 	return nil
 }
 
-func (w *watch) choose() int {
+func (w *watch) choose() (proxy int, returning bool) {
 	if !w.leftAt.IsZero() && time.Since(w.leftAt) >= watchSilence {
 		w.leftAt = time.Time{}
-		return w.refuge
+		return w.refuge, true
 	}
-	proxy, _ := w.client.proxies.choose("", w.losses, func(int) bool { return true })
-	return proxy
+	proxy, _ = w.client.proxies.choose("", w.losses, func(int) bool { return true })
+	return proxy, false
 }
 
 // liveKeys counts the keys that a stream served up to its end, or until it fell silent.

@@ -14,4 +14,4 @@ Found by: a tester of the fix of [bug 293](bug-293-a-served-watch-waits-behind-s
 
 **Cost.** If that proxy stays silent, and the next URL is silent too, the watch loses 3 s more. That is so when its region is lost.
 
-**What remains.** There is one return. After a stall that outlasts it, about 9 s, the watch tries its other URLs first, at 3 s for each silent one.
+**What remains.** There is one return. After a stall that outlasts it, about 9 s, the watch tries its other URLs first, at 3 s for each silent one ([bug 307](bug-307-a-vain-return-counts-twice.md)).

@@ -255,3 +255,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [302](bug-302-queued-log-lines-lost-at-exit.md) | An exit threw away the log's queued lines | fixed |
 | [303](bug-303-a-home-never-gets-its-shelf.md) | A replacement or a returning home never got its own shelf | fixed |
 | [305](bug-305-a-home-returns-with-less-memory.md) | A home that returns with less memory gets its shelf without room for it | **open** |
+| [307](bug-307-a-vain-return-counts-twice.md) | After a long stall, a watch tried every silent proxy twice | fixed |
+| [308](bug-308-an-exit-loses-the-count-of-dropped-lines.md) | An exit could lose the line that counts the log's drops | fixed |

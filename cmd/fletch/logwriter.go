@@ -58,10 +58,10 @@ func (w *logWriter) drain() {
 func (w *logWriter) copyTo(out io.Writer, report func(dropped int64)) {
 	for line := range w.lines {
 		_, _ = out.Write(line.text) // there is nowhere else to complain
-		left := w.unwritten.Add(-1)
-		close(line.written)
-		if left == 0 && w.dropped.Load() > 0 {
-			go report(w.dropped.Swap(0))
+		if len(w.lines) == 0 && w.dropped.Load() > 0 {
+			report(w.dropped.Swap(0)) // while this line still counts, so that drain waits and Write does not
 		}
+		w.unwritten.Add(-1)
+		close(line.written)
 	}
 }

@@ -47,3 +47,15 @@ func TestAnExitWaitsForASlowLogButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLogIsNotDrainedBeforeItHasReportedItsDrops(t *testing.T) {
+	w, pending := newLogWriter(), make(chan int64)
+	defer close(w.lines)
+	for range logBacklog + 1 {
+		_, _ = w.Write([]byte("\n"))
+	}
+	go w.copyTo(io.Discard, func(int64) { pending <- w.unwritten.Load() })
+	if <-pending == 0 {
+		t.Error("an exit would not have waited for the report")
+	}
+}

@@ -84,7 +84,7 @@ export class Watch<T> {
     const began = performance.now();
     for (let pauseMs = firstPauseMs; !signal?.aborted; pauseMs = Math.min(2 * pauseMs, longestPauseMs)) {
       const opened = performance.now();
-      const proxy = this.#choose(opened);
+      const { proxy, returning } = this.#choose(opened);
       this.#heardAt = -Infinity;
       const { problem } = yield* this.#connect(proxy.url, signal);
       if (signal?.aborted) return;
@@ -100,15 +100,16 @@ export class Watch<T> {
       if (now - opened > silenceMs) pauseMs = firstPauseMs;
       const binding = this.#proxies.length === 1 || problem.status === 429; // otherwise it speaks for that proxy alone
       await sleep(backoff(pauseMs, binding ? problem.retryAfterMs : 0), signal);
-      if (!lacksToken(problem)) this.#leave(proxy, opened, live);
+      // A vain return is the same outage, and counts once.
+      if (!lacksToken(problem) && (live > 0 || !returning)) this.#leave(proxy, opened, live);
     }
   }
 
-  #choose(now: number): Proxy {
+  #choose(now: number): { proxy: Proxy; returning: boolean } {
     const refuge = this.#refuge;
-    if (!refuge || now - refuge.leftAt < silenceMs) return choose(this.#proxies, this.#losses, now);
+    if (!refuge || now - refuge.leftAt < silenceMs) return { proxy: choose(this.#proxies, this.#losses, now), returning: false };
     this.#refuge = undefined;
-    return refuge.proxy;
+    return { proxy: refuge.proxy, returning: true };
   }
 
   /** Counts the keys that a stream served up to its end, or until it fell silent. */
