@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"promisecheck/load"
@@ -67,30 +68,51 @@ func timeWaiters(r *Run) {
 	c.write(key, 0)
 	_, voters := c.shelfOf(key)
 	keys := []string{key, "other@" + voters[1].Region, "third@" + voters[2].Region}
-	for _, key := range keys {
-		r.need(c.first().Do("PUT", objects+key, `{"n":0}`).Status == 200, "%s could not be written", key)
+	for i, key := range keys {
+		r.need(voters[i].Do("PUT", objects+key, `{"n":0}`).Status == 200, "%s could not be written", key)
 	}
 	rig.Kill(voters[3:]...)
 	r.sleep(4 * time.Second)
+	r.need(c.holder(keys[1]) != c.holder(keys[2]), "%s holds both objects", c.holder(keys[1]))
 	if !r.Control {
 		voters[0].SetClock(10 * time.Second)
 	}
+	r.sleep(3 * time.Second)
+	// First each object has callers of its own, who keep it where it is. Then all calls need all objects.
+	c.writeBesideWaiters(voters[:3], keys[1:], func(client int) rig.Reply {
+		return call(voters[1+client%2], "time.now", load.JSON(map[string][]string{"write": {keys[1+client%2]}}), withID(load.NewID()))
+	})
+	c.writeBesideWaiters(voters[:3], keys[1:], func(int) rig.Reply {
+		return call(voters[0], "time.now", load.JSON(map[string][]string{"write": keys[1:], "read": keys[:1]}), withID(load.NewID()))
+	})
+}
+
+// writeBesideWaiters writes two keys at once while clients keep calling. It needs those calls to wait in vain.
+func (c *cluster) writeBesideWaiters(at []*rig.Proxy, keys []string, ask func(client int) rig.Reply) {
+	r := c.run
+	var waited, ran atomic.Int64
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	callers.Go(func() {
-		c.crowd(6, 25*time.Second, func(int) {
-			call(voters[0], "time.now", load.JSON(map[string][]string{"write": keys[1:], "read": keys[:1]}), withID(load.NewID()))
+		c.crowd(6, 16*time.Second, func(client int) {
+			if reply := ask(client); reply.Final() {
+				ran.Add(1)
+			} else if reply.Took > time.Second {
+				waited.Add(1)
+			}
 		})
 	})
 	r.sleep(3 * time.Second)
 	for n := range 9 {
-		p, id := voters[n%3], withID(load.NewID())
-		txn := load.JSON(map[string]any{"put": map[string]int{keys[1]: n, keys[2]: n}})
-		served := r.until(failover, func() bool { return p.Do("POST", "/v1/txn", txn, id).Status == 200 })
+		p, id, began := at[n%3], withID(load.NewID()), time.Now()
+		txn := load.JSON(map[string]any{"put": map[string]int{keys[0]: n, keys[1]: n}})
+		served := r.until(failover, func() bool { return p.Do("POST", "/v1/txn", txn, id).Status == 200 }) && time.Since(began) < failover
 		if !r.Check("CLOCK-1", served, "beside calls that wait for the time, a write without a ctx at %s was not served for %v", p, failover) {
 			return
 		}
 	}
+	callers.Wait()
+	r.need(r.Control || waited.Load() >= 6 && ran.Load() == 0, "%d calls waited for the time, and %d ran", waited.Load(), ran.Load())
 }
 
 // powerCutInAJoin is bug 259. All proxies restart when a newcomer has been admitted, and the answer is still on its way.
@@ -115,7 +137,7 @@ func powerCutInAJoin(r *Run) {
 	c.mustFinish()
 }
 
-// joinsAfterRecovery is bug 260. A shelf is lost with the atlas, but for one voter. Two proxies join just after recover-atlas.
+// joinsAfterRecovery is bug 260. A shelf is lost with the atlas, but for one voter. Proxies join just after recover-atlas.
 func joinsAfterRecovery(r *Run) {
 	c := r.start(size(3, 2))
 	c.spread(3)
@@ -129,20 +151,28 @@ func joinsAfterRecovery(r *Run) {
 	via := c.first()
 	var code int
 	var said string
-	for _, region := range rig.Regions[3:5] {
-		c.Add(region).Seed = via
-	}
-	c.startAll(c.All()[6:]...)
 	r.need(r.until(patience, func() bool {
 		code, said = c.Command(nil, "recover-atlas", "--data", via.Data, "--assume-stopped", strings.Join(rig.Names(dead), ","))
 		return code == 0
 	}), "the atlas was not recovered: %s", said)
+	newcomers := []*rig.Proxy{c.Add(c.Members()[1].Region), c.Add(via.Region), c.Add("frankfurt"), c.Add("virginia")}
+	for _, p := range newcomers {
+		p.Seed = via
+	}
+	c.startAll(newcomers...)
+	r.need(r.until(4*time.Second, func() bool { // the atlas calls a shelf stranded after six
+		known := via.Send(rig.Request{Path: "/v1/status?local=true"}).Body
+		return !slices.ContainsFunc(newcomers, func(p *rig.Proxy) bool { return !strings.Contains(known, p.Name) })
+	}), "the newcomers did not join before the shelves were called stranded")
 	r.sleep(12 * time.Second)
 	after, _ := via.Status()
 	r.need(len(after.Proxies) >= 4 && slices.ContainsFunc(after.Shelves, func(s rig.Shelf) bool { return s.Stranded }), "no shelf is stranded")
 	for _, was := range status.Shelves {
 		i := slices.IndexFunc(after.Shelves, func(s rig.Shelf) bool { return s.ID == was.ID })
 		r.need(i >= 0, "the status lacks shelf %d", was.ID)
+		if is := after.Shelves[i]; len(c.awakeVoters(was)) < 3 {
+			r.Check("OPS-4", len(rig.Without(c.Named(is.Voters...), c.Named(was.Voters...)...)) == 0, "shelf %d was stranded with the voters %v, and the status says %v", was.ID, was.Voters, is.Voters)
+		}
 		for _, survivor := range c.awakeVoters(was) {
 			r.Check("OPS-4", slices.Contains(after.Shelves[i].Voters, survivor.Name), "the status hides %s among the voters of shelf %d: %v", survivor, was.ID, after.Shelves[i].Voters)
 		}
@@ -186,6 +216,29 @@ func lateIssuer(r *Run) {
 		c.admin("PUT", "/v1/issuers/login", login.spec())
 		r.need(len(late) == 0, "the first registration was not overtaken")
 		c.expectWithdrawn(fmt.Sprintf("after a late registration got %d, a withdrawn key's token", (<-late).Status), token)
+	}
+}
+
+// lateIssuerRemoved is bugs 276 and 284. The keys that a registration has fetched are held up. Meanwhile their provider
+// is registered without one of them, and removed: under the same name, and then under another while the name is somebody else's.
+func lateIssuerRemoved(r *Run) {
+	c, login, former := r.start(size(3, 1)), r.startIssuer(), r.startIssuer()
+	for _, name := range []string{"login", "other"} {
+		if name == "other" {
+			c.admin("PUT", "/v1/issuers/login", former.spec())
+		}
+		login.publish(name)
+		token := login.sign(name, "ann", nil)
+		login.answerAfter(3 * time.Second)
+		late := make(chan rig.Reply, 1)
+		go func() { late <- c.first().Do("PUT", "/v1/issuers/login", login.spec(), "Fletch-Timeout: 8s") }()
+		r.sleep(500 * time.Millisecond)
+		login.answerAfter(0)
+		login.withdraw(name)
+		c.admin("PUT", "/v1/issuers/"+name, strings.Replace(login.spec(), "{", `{"namespace":"guests",`, 1))
+		c.admin("DELETE", "/v1/issuers/"+name, "")
+		r.need(len(late) == 0, "the first registration was not overtaken")
+		c.expectWithdrawn(fmt.Sprintf("after a removal, and a late registration that got %d, a withdrawn key's token", (<-late).Status), token)
 	}
 }
 
