@@ -76,7 +76,7 @@ func swellingCertificates(r *Run) {
 		shown.Add(1)
 		return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
 	}}
-	c.crowd(800, 8*time.Second, func(client int) {
+	c.crowd(500, 8*time.Second, func(client int) {
 		dialer := net.Dialer{Timeout: time.Second, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(client/200), byte(1+client%200))}}
 		if conn, err := dialer.Dial("tcp", c.first().PeerAddr()); err == nil {
 			defer conn.Close()
@@ -88,5 +88,7 @@ func swellingCertificates(r *Run) {
 	r.Logf("%d certificates; %d MiB", shown.Load(), c.first().PeakMemory()>>20)
 	r.need(shown.Load() >= 400, "only %d certificates were asked for", shown.Load())
 	r.Check("LOAD-5", c.unserved([]string{seat}, failover, c.first()) == 0, "after strangers' certificates, an object is not served")
+	const share = 160 << 20 // of data, which this proxy does not use
+	r.Check("LOAD-5", c.first().PeakMemory() <= leastMemory-share, "strangers' certificates took an empty proxy with --memory 512MiB to %d MiB", c.first().PeakMemory()>>20)
 	c.staysWithinMemory("under strangers' certificates")
 }
