@@ -16,8 +16,33 @@ Found by: an attempt to break the fix of [bug 272](bug-272-advice-to-a-cut-off-m
 
 A cure needs a witness outside the proxies. For now that is the operator.
 
-**What was done.** Once its atlas has been recovered, each proxy visits one removed proxy every 5 s. If that has its old key and has removed the visitor too, both log an error that says `SECOND CLUSTER`, at most once a minute. Neither obeys the other. `fletch status` does not show the finding, but points to the log before it offers `fletch recover`. Its advice on the atlas, the command's help and the documents now demand that those named never run on their disks again, and say what to do if they have.
+**What was tried.** Two rules were built, and run against both tests.
+
+| Rule | `TestOneOfTwoSidesThatRemovedEachOtherExits` | `TestARemovedKeyRaisesAnAlarmAndStopsNobody` |
+|---|---|---|
+| A proxy exits on the word of a removed one of a higher generation | passes | fails |
+| Only a recovered cluster gives way, and only to a removed proxy that it finds at its old address | fails: the recovered side exits | fails |
+
+**Why no rule ends the wrong answers.**
+1. While the cut lasts, each side sees what it would see if the other were dead, as its operator has said. So it must serve, and let shelves be recovered.
+2. Once both have confirmed a change that the other lacks, whichever serves on gives wrong answers. To pick a winner is not enough: both would have to stop.
+3. One of the two may be an ordinary cluster that has removed some proxies. All that it hears comes from their disks, so it hears the same from a thief. If it stops, she can stop any cluster that has lost a disk.
+
+What can be prevented is a recovery after the sides have met.
+
+**What was done.** Once its atlas has been recovered, each proxy visits one removed proxy every 5 s. If that has its old key and has removed the visitor too, both log an error that says `SECOND CLUSTER`, at most once a minute. Neither obeys the other.
+For a minute after each such meeting, at both proxies:
+- `fletch recover` is refused without `--assume-stopped`. That ends the case in which the bug first showed. A thief can cause the refusal, but the operator can override it.
+- `fletch status` exits with 1, shows the outage `second_cluster` first, and offers no recovery of shelves that have no quorum.
+
+The advice on the atlas, the command's help and the documents demand that those named never run on their disks again, and say what to do if they have.
+
+**What remains.** A shelf that is recovered during the cut, with `--assume-stopped`, or at a proxy that has not met the other side in the last minute. A proxy of the recovered side takes 5 s for each removed proxy until it first meets one that runs, and longer for those that are silent.
+Also, neither side hears of the other's revocations and deploys.
 
 **Test.** `TestOneOfTwoSidesThatRemovedEachOtherExits` is expected to fail. `TestARemovedKeyRaisesAnAlarmAndStopsNobody` holds the alarm, and what no cure may give up.
+`TestNoShelfIsRecoveredBesideASecondCluster` plays the first case on real proxies. With the refusal taken out, the recovery went through and a read missed a confirmed write.
+Also `TestASecondClusterIsShownAndBarsARecoveryUnlessOverridden` and `TestBothSidesOfASplitKnowOfTheOtherForAWhile`.
 
-**Cost.** After a recovery of the atlas, one attempt to connect every 5 s from each proxy, for good, to the addresses of removed proxies. Protocol: a dialer's hello may say "removed".
+**Cost.** After a recovery of the atlas, one attempt to connect every 5 s from each proxy, for good, to the addresses of removed proxies, and two while the alarm lasts. Protocol: a dialer's hello may say "removed". The status has one more cause.
+A thief with a removed proxy's key can make `fletch status` fail, and make a recovery need `--assume-stopped`, which waives its fence.

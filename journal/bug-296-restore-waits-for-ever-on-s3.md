@@ -10,6 +10,6 @@ Found by: a tester of the operator's tools
 
 **Fix.** A connection to S3 fails once nothing has moved on it for `--patience`, or for a minute in `backup` and `verify-backup`. A request that gets no answer at all is tried ten times, as before.
 
-**Test.** `TestAServiceThatGoesSilentInMidFileIsGivenUp`.
+**Test.** `TestAServiceThatGoesSilentInMidFileIsGivenUp`, and `TestARestoreGivesUpOnASilentServiceAfterItsPatience` for the flag.
 
 **Cost.** A restore with a short `--patience` can now fail on a slow service. The same command finishes it.

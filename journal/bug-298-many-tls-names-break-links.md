@@ -10,6 +10,6 @@ Found by: a tester of the fix of [bug 288](bug-288-certificates-fill-memory.md),
 
 **Fix.** Hosts do not count. A proxy does not start with over 6 KiB of them, which could pass the older limit of 20 KiB on all that a stranger sends.
 
-**Test.** `TestAChainMayHaveManyHosts`.
+**Test.** `TestAChainMayHaveManyHosts`, `TestAChainMayHaveManyAddresses` and `TestServeRefusesMoreHostsThanAHandshakeHasRoomFor`.
 
 **Cost.** About 150 hosts at most.

@@ -10,6 +10,6 @@ Found by: a tester of the fix of [bug 295](bug-295-a-lost-log-reader-kills-the-p
 
 **Fix.** `fletch serve` waits for it for up to 10 s before it ends.
 
-**Test.** `TestAnExitWaitsForASlowLogButNotForEver`.
+**Test.** `TestAnExitWaitsForASlowLogButNotForEver`, and `TestAProxyWaitsForItsLogBeforeItExits` for the real program.
 
 **Cost.** An exit takes that much longer while the reader is behind. What it has not read by then is still lost, as is the queue of a proxy that crashes.

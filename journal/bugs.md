@@ -257,3 +257,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [305](bug-305-a-home-returns-with-less-memory.md) | A home that returns with less memory gets its shelf without room for it | **open** |
 | [307](bug-307-a-vain-return-counts-twice.md) | After a long stall, a watch tried every silent proxy twice | fixed |
 | [308](bug-308-an-exit-loses-the-count-of-dropped-lines.md) | An exit could lose the line that counts the log's drops | fixed |
+| [317](bug-317-silent-leaving-proxies-go-unnamed.md) | A command that waited for leaving proxies blamed the atlas's leader | fixed |
+| [318](bug-318-a-hung-proxy-loses-its-last-words.md) | A proxy that a follow-up had hung could lose its last words | fixed |
+| [319](bug-319-a-refused-rejoin-is-not-told-to-wait.md) | A rejoin during a change of voters was advised to force, and not to wait | fixed |
+| [320](bug-320-a-folder-of-another-layout-is-sent-to-join.md) | The hint for a folder of another layout offered a join that is refused | fixed |

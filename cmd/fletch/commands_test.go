@@ -12,11 +12,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/shell/backup"
 )
 
 // expectRun runs a command, and checks its exit code and that it said something.
@@ -331,4 +333,28 @@ func TestSafeToStopTakesAURLThatSeveralProxiesAdvertiseForABalancer(t *testing.T
 	if err := checkAnswerer(status, url, []string{"seoul-1"}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestServeRefusesMoreHostsThanAHandshakeHasRoomFor(t *testing.T) {
+	hosts := strings.Repeat(strings.Repeat("a", 38)+",", 160) + "a"
+	expectRun(t, "", []string{"serve", "--data", t.TempDir(), "--tls-name", hosts}, 1, "--tls-name have over")
+}
+
+func TestARestoreGivesUpOnASilentServiceAfterItsPatience(t *testing.T) {
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "1000")
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		_ = http.NewResponseController(w).Flush()
+		select {
+		case <-r.Context().Done():
+		case <-time.After(backup.DefaultPatience / 2): // and the file ends too soon, which is another error
+		}
+	}))
+	defer service.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", service.URL)
+	t.Setenv("AWS_REGION", "north")
+	t.Setenv("FLETCH_TOKEN", "t")
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	expectRun(t, "", []string{"restore", "s3://backups/items.jsonl", "--patience", "1s", "--url", service.URL}, 1, "i/o timeout")
 }

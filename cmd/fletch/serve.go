@@ -27,7 +27,6 @@ type serveOptions struct {
 	server.Config
 	configFile, joinTokenFile string
 	logLevel, logFormat       string
-	logOutput                 *logWriter
 }
 
 func newServe() *cobra.Command {
@@ -52,7 +51,7 @@ or from a TOML file (join-token = "..."), in that order.`,
 			if err := o.complete(cmd.Flags()); err != nil {
 				return err
 			}
-			defer o.logOutput.drain()
+			defer o.DrainLog()
 			runtimetune.Tune(o.Memory.Heap())
 			return server.Run(untilSignal(), o.Config)
 		},
@@ -119,8 +118,9 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 			return err
 		}
 	}
-	o.logOutput = newLogWriter()
-	o.Log, err = newLogger(o.logOutput, o.logLevel, o.logFormat)
+	out := newLogWriter()
+	o.DrainLog = out.drain
+	o.Log, err = newLogger(out, o.logLevel, o.logFormat)
 	return err
 }
 

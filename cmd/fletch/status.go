@@ -43,13 +43,15 @@ atlas has no leader.`,
 	return cmd
 }
 
-// verdict is an error while anything is refused because a shelf or the atlas has stopped.
+// verdict is an error while anything is refused because a shelf or the atlas has stopped, or a second cluster runs.
 func verdict(s *client.Status) error {
 	var causes []string
 	for _, o := range s.Outages {
 		causes = append(causes, o.Cause)
 	}
 	switch {
+	case slices.Contains(causes, "second_cluster"):
+		return errors.New("a second cluster runs")
 	case len(causes) > 0:
 		return fmt.Errorf("requests are being refused: %s", strings.Join(causes, ", "))
 	case slices.ContainsFunc(s.Shelves, func(shelf client.ShelfStatus) bool { return shelf.Stranded }):

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,16 +42,41 @@ func TestAProxyOutlivesTheReaderOfItsLog(t *testing.T) {
 	}
 }
 
-// unreadPipe is closed at its other end, or else full.
-func unreadPipe(t *testing.T, closed bool) *os.File {
+func TestAProxyWaitsForItsLogBeforeItExits(t *testing.T) {
+	t.Parallel()
+	var ports dev.Ports
+	t.Cleanup(ports.Release)
+	dir := filepath.Join(folder(t), "a")
+	flags := []string{"--data", dir, "--name", "a", "--region", "north", "--listen", loopback(t, &ports), "--peer-listen", loopback(t, &ports)}
+	check(t, exec.Command(binary, append([]string{"init"}, flags...)...).Run())
+	reader, writer := fullPipe(t)
+	proxy := exec.CommandContext(within(t), binary, append([]string{"serve"}, flags...)...)
+	proxy.Stderr = writer
+	check(t, errors.Join(proxy.Start(), writer.Close()))
+	t.Cleanup(func() { _ = proxy.Wait() })
+	check(t, exec.CommandContext(within(t), binary, "confirm-disk", "a", "--data", dir).Run())
+	check(t, proxy.Process.Signal(os.Interrupt))
+	time.Sleep(2 * time.Second) // in which it would have ended
+	log, err := io.ReadAll(reader)
+	if check(t, err); !bytes.Contains(log, []byte("msg=stopped")) {
+		t.Errorf("the log is %q", bytes.Trim(log, "\x00"))
+	}
+}
+
+func fullPipe(t *testing.T) (reader, writer *os.File) {
 	reader, writer, err := os.Pipe()
 	check(t, err)
 	t.Cleanup(func() { _, _ = reader.Close(), writer.Close() })
-	if closed {
-		check(t, reader.Close())
-		return writer
-	}
 	check(t, writer.SetWriteDeadline(time.Now().Add(time.Second)))
 	_, _ = writer.Write(make([]byte, 4<<20))
+	return reader, writer
+}
+
+// unreadPipe is closed at its other end, or else full.
+func unreadPipe(t *testing.T, closed bool) *os.File {
+	reader, writer := fullPipe(t)
+	if closed {
+		check(t, reader.Close())
+	}
 	return writer
 }

@@ -294,3 +294,61 @@ func TestAProxyThatHasJustBeenCutOffNamesNoOldAtlasAsTheNewest(t *testing.T) {
 		}
 	})
 }
+
+// With three voters, the replacement of one looks like a shelf of four that has two.
+func TestARejoinThatIsRefusedDuringAChangeOfVotersIsToldToWait(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 1)
+	rejoin := func() node.CommandResult {
+		return s.Command("osaka-1", atlas.Command{Join: s.Machine("tokyo-1").Namesake()})
+	}
+	if v := rejoin(); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	s.Advance(5 * time.Second)
+	if v := rejoin(); !strings.Contains(v.Detail, "while they are being changed") || !strings.Contains(v.Detail, "ask again") {
+		t.Errorf("the second is %v: %q", v.Status, v.Detail)
+	}
+}
+
+// The atlas has a leader, but half of the roll is silent. It calls only those down that are not leaving.
+func TestACommandThatWaitsForLeavingProxiesNamesThem(t *testing.T) {
+	t.Parallel()
+	const at = "frankfurt-2"
+	s := story.Sized(t, 4, 2)
+	silent := []string{"tokyo-1", "tokyo-2", "seoul-1", "seoul-2"}
+	for _, name := range silent {
+		s.Machine(name).Crash()
+	}
+	if v := s.Command(at, atlas.Command{Drain: "seoul"}); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	s.Advance(time.Minute)
+	v := s.Command(at, atlas.Command{AddToken: &atlas.Token{Name: "new", Hash: []byte("hash")}})
+	for _, name := range silent {
+		if !strings.Contains(v.Detail, name) {
+			t.Fatalf("it is %v: %q", v.Status, v.Detail)
+		}
+	}
+}
+
+// Three regions seem to remain. No plan gives the dead one half of a group's voters, so the other two serve on.
+func TestADrainJustAfterTheDeathOfAnotherRegionStrandsNothing(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 4, 2)
+	var keys []object.Key
+	for _, p := range s.Atlas().Proxies {
+		keys = append(keys, s.Create(p.Name))
+	}
+	s.Machine("osaka-1").Crash()
+	s.Machine("osaka-2").Crash()
+	if v := s.Command("seoul-1", atlas.Command{Drain: "tokyo"}); v.Status != object.Succeeded {
+		t.Fatal(v.Detail)
+	}
+	for range 3 {
+		s.Advance(30 * time.Second)
+		for _, key := range keys {
+			s.MustPut("seoul-1", key, "1")
+		}
+	}
+}

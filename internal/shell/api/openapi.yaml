@@ -458,7 +458,7 @@ paths:
         - {name: accept_data_loss, in: query, required: true, schema: {type: boolean, enum: [true]}}
         - name: assume_stopped
           in: query
-          description: Swears that the missing voters have stopped. It is needed only if no voter is left by which to fence them.
+          description: Swears that the missing voters have stopped. It is needed only if no voter is left by which to fence them, or while the status has the outage second_cluster.
           schema: {type: boolean}
         - $ref: "#/components/parameters/Since"
       responses: *changed
@@ -1305,7 +1305,7 @@ components:
             additionalProperties: false
             required: [cause, groups, problem, advice]
             properties:
-              cause: {type: string, enum: [cut_off, unsure_disk, no_quorum, no_permit, no_partner, no_leader, recovering, restoring]}
+              cause: {type: string, enum: [cut_off, unsure_disk, no_quorum, no_permit, no_partner, no_leader, recovering, restoring, second_cluster]}
               groups: {type: array, items: {type: integer}, description: "Shelves, and 0 for the atlas."}
               problem: {type: string}
               advice: {type: string, description: "What to do, and when the commands are safe to run."}

@@ -2,8 +2,10 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
@@ -45,4 +47,19 @@ func TestRecoveryIsDescribedFromStartToEnd(t *testing.T) {
 		!reflect.DeepEqual(r.Lost, client.KeyList{Count: 3, Keys: []string{"a", "b"}}) {
 		t.Errorf("at the end: %+v", r)
 	}
+}
+
+// A thief can raise the alarm too, so she must not be able to prevent a recovery.
+func TestASecondClusterIsShownAndBarsARecoveryUnlessOverridden(t *testing.T) {
+	h := start(t, Config{SecondCluster: func() object.ProxyID { return 2 }})
+	c, ctx := h.client(adminSecret), t.Context()
+	status, err := c.Status(ctx)
+	if must(t, err); len(status.Outages) == 0 || status.Outages[0].Cause != "second_cluster" {
+		t.Errorf("the outages are %+v", status.Outages)
+	}
+	if _, err := c.Recover(ctx, 9, false); client.OutcomeOf(err) == client.Unknown || !strings.Contains(fmt.Sprint(err), "SECOND CLUSTER") {
+		t.Errorf("the recovery ends with %v", err)
+	}
+	_, err = c.Recover(ctx, 9, true)
+	must(t, err)
 }

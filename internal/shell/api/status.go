@@ -52,6 +52,9 @@ func (s *Server) status(x *exchange) *problem {
 		}
 	}
 	status.Outages = slices.Concat(diagnosis.Unfounded(s.backend.Atlas(), s.config.Self, &stats), status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
+	if rival := s.admin.rival(); rival != "" {
+		status.Outages = diagnosis.BesideASecondCluster(status.Outages, rival)
+	}
 	if x.query("traffic") == "true" {
 		status.Traffic = describeTraffic(cluster)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,15 @@ func TestAChainMayHaveManyHosts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if err := checkChainSize(tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert, cert}}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAChainMayHaveManyAddresses(t *testing.T) {
+	key := must(generate())
+	template := &x509.Certificate{IPAddresses: slices.Repeat([]net.IP{net.ParseIP("2001:db8::1")}, 150)}
+	cert := must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))))
 	if err := checkChainSize(tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert, cert}}); err != nil {
 		t.Error(err)
 	}

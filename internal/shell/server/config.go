@@ -50,6 +50,8 @@ type Config struct {
 	// Emulate adds the delays of package world, unless NoDelays, and serves Switches.
 	Emulate, NoDelays bool
 	Log               *slog.Logger
+	// DrainLog, if set, waits for Log's queued lines. It is called before an exit that Run does not return from.
+	DrainLog func()
 }
 
 // limits are the API's.

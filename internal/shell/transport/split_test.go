@@ -56,7 +56,18 @@ func TestARemovedKeyRaisesAnAlarmAndStopsNobody(t *testing.T) {
 	}
 }
 
-// To pass both this test and the last, a proxy needs some evidence that a thief cannot have.
+func TestBothSidesOfASplitKnowOfTheOtherForAWhile(t *testing.T) {
+	t.Parallel()
+	recovered, other := meetAfterASplit(t)
+	if ours, theirs := recovered.SecondCluster(), other.SecondCluster(); ours != 2 || theirs != 1 {
+		t.Errorf("they name the proxies %d and %d", ours, theirs)
+	}
+	if old := (splitAlarm{other: 2, heard: time.Now().Add(-splitAlarmLasts - time.Second)}); old.raisedBy() != 0 {
+		t.Error("the alarm does not end")
+	}
+}
+
+// To pass both this test and TestARemovedKeyRaisesAnAlarmAndStopsNobody, a proxy needs some evidence that a thief cannot have.
 func TestOneOfTwoSidesThatRemovedEachOtherExits(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, 289, `both sides run on`) {
