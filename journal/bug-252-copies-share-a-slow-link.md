@@ -28,6 +28,11 @@ These are runs of `fletch put` with its timeout of 10 s, and nine healthy URLs b
 
 With three URLs, 105 kB still succeeds.
 
-**Left to try.** Put off a copy only while bytes are seen to move. That is plain for an answer. For a body, `fetch` reports no progress, and the kernel's buffers hide it.
+**A third attempt that failed,** in the Go client. It read from Linux's `TCP_INFO` how many bytes had been acknowledged, and put off a copy while their recent rate would bring the body through in time.
+Where the kernel itself made the link slow, that worked: at 30 kB/s a put of 170 kB took 5.7 s, where it was unknown.
+But a relay or a balancer before the slow link acknowledges everything at once, and there 105 kB was still unknown. A paused proxy's kernel acknowledges too, so 35 kB behind three of those took 6.9 s in place of 5.2.
+It also needs other code for each system, and `fetch` has nothing like it. It was not kept.
+
+**Left to try.** The same rule for an answer, whose bytes every client sees. That would not help a write.
 
 **Test.** `TestCopiesOfALargeRequestDoNotShareASlowLinkForEver` is expected to fail, as are its likes in `clients/typescript/test/slowlink.test.ts` and `clients/python/tests/test_large.py`. Each has a control that must pass: the same link with one URL.

@@ -10,6 +10,6 @@ Found by: a tester of the fix of [bug 270](bug-270-six-silent-proxies-hide-the-r
 
 **Fix.** The rule of [bug 280](bug-280-clients-circle-among-silent-proxies.md), which holds in every round.
 
-**Test.** `TestAWriteReturnsToAProxyBehindSixSilentOnes`.
+**Test.** `TestAWriteReturnsToAProxyBehindSixSilentOnes`, and its likes in TypeScript and Python.
 
 **Cost.** None of its own.

@@ -10,7 +10,7 @@ Found by: a tester of the fix of bug 304, which caused it
 
 **Fix.** In all three clients, a return that serves nothing counts as no loss.
 
-**Test.** `TestAStallThatOutlastsAWatchsReturnCostsOneRoundOfSilentProxies`, in Go alone.
+**Test.** `TestAStallThatOutlastsAWatchsReturnCostsOneRoundOfSilentProxies`, and its likes in TypeScript and Python.
 
 **Cost.** That case takes 33 s. Before [bug 280](bug-280-clients-circle-among-silent-proxies.md) was fixed it took 10 s, since a watch then never got beyond its first few URLs.
 If a stream breaks and its proxy then stays silent, a watch with three or more silent URLs before a healthy one loses 3 s more.

@@ -257,3 +257,8 @@ No limit, timing, workload or seed has changed, nor any breakage, `audit/PROMISE
 | `docs/operations.md` and the README on a home's room | **A weaker promise,** and no fix: [bug 305](bug-305-a-home-returns-with-less-memory.md) is open, with a failed attempt and an expected failure |
 | The README names [bug 294](bug-294-more-copies-on-a-slow-link.md) | No further weakening. It has a failed attempt, an expected failure and a control |
 | [Bug 69](bug-69-retry-after-a-recovery.md) records that `TestRecoveryUnderLoad` misses its limit by 30 s with `-recovery.first 31492013` | The test is not eased, but **that seed fails,** and is recorded only as a cost. It has no expected failure. The seeds that run by default are 1 to 6 |
+
+## Python's expected failure
+| Test | Change |
+|---|---|
+| The Python test of [bug 252](bug-252-copies-share-a-slow-link.md) | It reported a skip, and is now an `expectedFailure`, so a pass is an error. Its URLs, sizes and timeouts are the same. To keep luck out, five puts in a row must get through, and the link's 0.5 s pass in 50 steps. A failure of the control, or any outcome but "unknown", is still a real one |

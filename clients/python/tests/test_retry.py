@@ -29,6 +29,13 @@ class Retries(Case):
         self.assertEqual(self.client(*silent, self.proxy(stored), hedge_after=0.05, timeout=15).put("k", 1), 7)
         self.assertLess(sum(len(proxy.requests) for proxy in silent), 18)  # six, and copies while the last one answers
 
+    @mock.patch.multiple("fletch._operation", MAX_ATTEMPT=0.5, GRACE=0.5)
+    @mock.patch("fletch._proxies.AVOID_FOR", 0.2)
+    def test_a_write_returns_to_a_proxy_behind_six_silent_ones(self):
+        silent = [self.proxy(silence) for _ in range(6)]
+        self.assertEqual(self.client(*silent, self.proxy(unavailable, stored), hedge_after=0.05, timeout=15).put("k", 1), 7)
+        self.assertLess(sum(len(proxy.requests) for proxy in silent), 18)  # or it came back only by chance
+
     def test_ten_seconds_are_enough_to_get_past_a_silent_region(self):
         client = self.client(*(self.proxy(silence) for _ in range(3)), self.proxy(stored), timeout=10)
         self.assertEqual(client.put("k", 1), 7)

@@ -127,3 +127,10 @@ class Watches(Case):
 
     def test_it_returns_to_a_proxy_that_stalled_before_it_has_tried_all_silent_ones(self):
         self.expect_return(stream(state(1), then=silence), ["k"])
+
+    def test_a_stall_that_outlasts_its_return_costs_one_round_of_silent_proxies(self):
+        stalled = self.proxy(stream(state(1), then=silence), silence, stream(state(2)))
+        silent = [self.proxy(silence) for _ in range(3)]
+        with self.client(stalled, *silent).watch(["k"]) as watch:
+            self.assertIn(seen(2), watch)
+        self.assertLessEqual(max(len(proxy.requests) for proxy in silent), 1)

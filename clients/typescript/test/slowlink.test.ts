@@ -71,6 +71,17 @@ describe("slow links and silent proxies", { concurrency: true }, () => {
     assert.equal(await (await behindSilentProxies(t, 6)).put("k", 1, { timeoutMs: 45_000 }), 7);
   });
 
+  test("a write returns to a proxy behind six silent ones", async (t) => {
+    let asked = 0;
+    const server = createServer((request, response) => {
+      if (request.url?.startsWith("/6/")) response.writeHead(asked++ === 0 ? 503 : 200).end('{"version":7}');
+    }).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    t.after(() => server.close().closeAllConnections());
+    const urls = Array.from({ length: 7 }, (_, proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`);
+    assert.equal(await new Client({ urls, token: "t" }).put("k", 1, { timeoutMs: 90_000 }), 7);
+  });
+
   test("twelve seconds are enough to get past a silent region", async (t) => {
     assert.equal(await (await behindSilentProxies(t, 3)).put("k", 1, { timeoutMs: 12_000 }), 7);
   });

@@ -73,6 +73,15 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
 
   test("returns to a proxy that stalled before it has tried all silent ones", (t) => expectReturn(t, ["k"], object(1)));
 
+  test("loses one round of silent proxies to a stall that outlasts its return", async (t) => {
+    const streams = [sends(object(1)), () => {}];
+    const stalled: Step = (response) => (streams.shift() ?? sends(object(2)))(response);
+    let asked = 0;
+    const silent: Step = () => asked++;
+    assert.deepEqual(await watch(t, 3, stalled, silent, silent, silent), ["é1", "stale", "é2"]);
+    assert.ok(asked <= 3, `it asked three silent proxies ${asked} times`);
+  });
+
   test("is not kept at silent proxies by a stranded key", (t) => expectReturn(t, ["k", "j"], object(1) + stale.replace('"k"', '"j"'), Infinity));
 
   /** Sends heartbeats far more slowly than they were written, and after 4 s the rest. */
