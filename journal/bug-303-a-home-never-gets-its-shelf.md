@@ -12,4 +12,4 @@ Found by: an attempt to break the fix of [bug 287](bug-287-a-newcomer-adopts-wit
 
 **Test.** `TestAHomeVotesThoughAnotherShelfHasTakenItsRoom`.
 
-**Cost.** [Bug 305](bug-305-a-home-returns-with-less-memory.md) is open. As before bug 287's fix, a home's own shelf may take it beyond 70% of its share.
+**Cost.** It opened [bug 305](bug-305-a-home-returns-with-less-memory.md), whose fix leaves out only a home that is smaller than its voters. As before bug 287's fix, a home's own shelf may take it beyond 70% of its share.

@@ -1,13 +1,19 @@
-# Bug 305: a home that returns with less memory gets its shelf without room for it
+# Bug 305: a home that returned with less memory got its shelf without room for it
 
-State: open
+State: fixed
 
-Found by: the fixing of [bug 287](bug-287-a-newcomer-adopts-without-room.md), of which it is what remains
+Found by: the fixing of [bug 287](bug-287-a-newcomer-adopts-without-room.md), of which it is what remained
 
 **How it showed.** In a story. A proxy was replaced as a voter, and came back with far less memory. It was made a voter of its shelf again.
 
-**Cause.** The layout makes a home a voter without asking for room.
+**Cause.** The layout made a home a voter without asking for room.
 
-**Test.** `TestAHomeThatReturnsWithLessMemoryWaitsForRoom`, which is expected to fail.
+**Failed attempt.** Checking the home like any other new voter caused [bug 303](bug-303-a-home-never-gets-its-shelf.md), which needs no unequal memory and was worse.
 
-**Failed attempt.** Checking the home like any other new voter caused [bug 303](bug-303-a-home-never-gets-its-shelf.md), which needs no unequal memory and was worse. A cure must let in a home that only takes what its predecessor had, and give another shelf to one that is truly too small.
+**Fix.** A home that lacks room is left out only if it has less memory than one of the shelf's voters, and the shelf would take it beyond its whole share, or beyond 70% by itself.
+So with equal memory nothing changes. After `--retire-after` the shelf retires into one that has room, and the home gets a new one.
+
+**Tests.** `TestAHomeThatReturnsWithLessMemoryWaitsForRoom`, `TestAHomeThatStaysTooSmallGetsAnotherShelf`, `TestAHomeIsLeftOutOnlyIfItIsTooSmall`.
+
+**Cost.** The cluster is unsettled during that wait, and for as long as no shelf has room to inherit. The status does not say why, and a new leader of the atlas begins the wait again.
+A small home may still be filled to its whole share. And a proxy first loads what is on its disk, whatever its `--memory`, and keeps the replicas in which it was not replaced.

@@ -33,7 +33,7 @@ To wait for the atlas alone would stop all writes within a minute of its outage,
 **Tests.** `test/operators/id_runs_twice.py`; `TestAnIDDoesNotRunAgainAfterARecoveryThoughTheLostShelfsClocksWereAhead`, `TestAnIDFromClocksThatAreAheadWaitsUntilItsDateIsSaved`, `TestAnIDDoesNotRunAgainThoughTheAtlasHadComeToBelieveTheClocks`,
 `TestWritesDoNotWaitForTheirDatesWhileTheAtlasAndAVoterAreMissing`. In `TestAnIDDoesNotRunAgainThoughAllVotersAreLost`, the case "nobody else has heard of the date" is expected to fail.
 
-**Cost.** After clocks that were ahead, recovered names answer 410 for as much longer, or else when those dates come. The script's recovery takes two minutes longer. `TestRecoveryUnderLoad` does not allow for that wait: with `-recovery.first 31492013`, where all clocks were 68 s ahead, the recovery ends rightly, but 30 s after its limit.
+**Cost.** After clocks that were ahead, recovered names answer 410 for as much longer, or else when those dates come. The script's recovery takes two minutes longer. `TestRecoveryUnderLoad` does not allow for that wait: with `-recovery.first 31492013`, where all clocks were 68 s ahead, the recovery ends rightly, but 30 s after its limit ([bug 313](bug-313-a-recovery-waits-for-clocks-that-were-ahead.md)).
 The atlas gets a version every 30 s for its known time, and not every two minutes. While that time lags by a minute, a busy shelf logs a small change every 5 s, and the atlas gets a version as often. After an outage of the atlas, that lasts up to four times as long as the outage did.
 At 400 proxies a version is about 570 messages of 1.3 kB, and each proxy saves 65 kB and the setup. The atlas's voters are sent those 65 kB, but not the setup (bug 253).
 Meanwhile the first write to a shelf after a pause of 5 to 10 s may wait, as may an ID that is dated over 30 s ahead. The next write does not. In a simulation of 18 proxies in 6 regions, such a first write took:

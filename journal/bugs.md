@@ -254,10 +254,14 @@ and the README describes [those that are open](../README.md#known-issues).
 | [300](bug-300-a-lost-successor-takes-its-report-along.md) | If a recovery's successor was lost too, objects that had lost writes were in no report | fixed |
 | [302](bug-302-queued-log-lines-lost-at-exit.md) | An exit threw away the log's queued lines | fixed |
 | [303](bug-303-a-home-never-gets-its-shelf.md) | A replacement or a returning home never got its own shelf | fixed |
-| [305](bug-305-a-home-returns-with-less-memory.md) | A home that returns with less memory gets its shelf without room for it | **open** |
+| [305](bug-305-a-home-returns-with-less-memory.md) | A home that returned with less memory got its shelf without room for it | fixed |
 | [307](bug-307-a-vain-return-counts-twice.md) | After a long stall, a watch tried every silent proxy twice | fixed |
 | [308](bug-308-an-exit-loses-the-count-of-dropped-lines.md) | An exit could lose the line that counts the log's drops | fixed |
 | [317](bug-317-silent-leaving-proxies-go-unnamed.md) | A command that waited for leaving proxies blamed the atlas's leader | fixed |
 | [318](bug-318-a-hung-proxy-loses-its-last-words.md) | A proxy that a follow-up had hung could lose its last words | fixed |
 | [319](bug-319-a-refused-rejoin-is-not-told-to-wait.md) | A rejoin during a change of voters was advised to force, and not to wait | fixed |
 | [320](bug-320-a-folder-of-another-layout-is-sent-to-join.md) | The hint for a folder of another layout offered a join that is refused | fixed |
+| [310](bug-310-a-replacement-is-refused-what-its-predecessor-had.md) | A replacement is refused some of what its predecessor had | **open** |
+| [311](bug-311-replicas-are-evened-out-by-number.md) | A proxy stays full beside empty ones | **open** |
+| [312](bug-312-a-recovered-shelf-counted-twice.md) | A shelf that was being recovered counted twice | fixed |
+| [313](bug-313-a-recovery-waits-for-clocks-that-were-ahead.md) | After clocks that were ahead, a recovery outlasts its test's limit | **open** |

@@ -7,7 +7,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -122,9 +121,6 @@ func TestANewcomerAdoptsAShelfOnlyIfItHasRoom(t *testing.T) {
 }
 
 func TestAHomeThatReturnsWithLessMemoryWaitsForRoom(t *testing.T) {
-	if knownbug.Fails(t, 305, "it was given a shelf that it has no room for") {
-		return
-	}
 	story.Run(t, func(s *story.Stage) {
 		id, _ := cramp(s)
 		home, key := s.Machine("osaka-2"), s.UnusedKey("osaka-2")
@@ -143,5 +139,34 @@ func TestAHomeThatReturnsWithLessMemoryWaitsForRoom(t *testing.T) {
 		s.MustPut(home.Name, key, `"served"`)
 		home.SetMemory(1 << 30)
 		s.Await("its return to the shelf", func() bool { return votesIn(s, home, id) })
+	})
+}
+
+func TestAHomeThatStaysTooSmallGetsAnotherShelf(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const memory = 1 << 19
+		key := s.Create("osaka-2")
+		s.MustPut("osaka-2", key, `"kept"`)
+		id, _ := cramp(s)
+		home := s.Machine("osaka-2")
+		for _, m := range s.Machines() {
+			m.SetMemory(1 << 30)
+		}
+		home.Kill()
+		if !s.Until(time.Minute, func() bool { return !slices.Contains(s.Atlas().Members(id), home.ID()) }) {
+			t.Fatal("it was not replaced")
+		}
+		home.SetMemory(memory)
+		home.Restart()
+		s.Await("the end of its old replica", func() bool { return home.Core().Stats().Memory < memory })
+		if s.Until(s.Atlas().Settings.RetireAfter+30*time.Second, func() bool { return home.Core().Stats().Memory > memory }) {
+			t.Fatalf("it keeps %d bytes, and may keep %d", home.Core().Stats().Memory, memory)
+		}
+		s.MustSettle()
+		if own := s.Shelf(home.Name); own == id || !s.Atlas().Shelf(id).Ended() {
+			t.Fatalf("it is the home of shelf %d, and shelf %d is %v", own, id, s.Atlas().Shelf(id).State)
+		}
+		s.Expect(home.Name, key, `"kept"`)
+		s.MustPut(home.Name, s.UnusedKey(home.Name), `"served"`)
 	})
 }

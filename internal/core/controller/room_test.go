@@ -139,3 +139,57 @@ func TestAHomeVotesThoughAnotherShelfHasTakenItsRoom(t *testing.T) {
 		t.Errorf("the voters %v leave out the home, %d", voters, s.Home)
 	}
 }
+
+func TestAHomeIsLeftOutOnlyIfItIsTooSmall(t *testing.T) {
+	for _, c := range []struct {
+		what                     string
+		has, size, share, others int
+		votes                    bool
+	}{
+		{"an equal home votes, however full it is", 600, 750, 1000, 1000, true},
+		{"a small home takes what its predecessor can have had", 400, 400, 1000, 8000, true},
+		{"a small home is not taken beyond its share", 600, 500, 1000, 8000, false},
+		{"a small home is not filled by its shelf alone", 0, 750, 1000, 8000, false},
+	} {
+		f := newFixture()
+		a := f.withShelves()
+		s := a.Shelf(1)
+		s.Voters = leftOut(slices.Clone(s.Voters), []object.ProxyID{s.Home})
+		l := newLayout(a)
+		l.room = &room{next: a, news: f.news, sizes: map[object.ShelfID]int{}, bytes: map[object.ProxyID]int{s.Home: c.has}}
+		l.room.grow(s, c.size)
+		for _, p := range a.Proxies {
+			f.news.proxy(p.ID).share = c.others
+		}
+		f.news.proxy(s.Home).share = c.share
+		if !l.room.lacks(s.Home, s) || slices.Contains(l.voters(s), s.Home) != c.votes {
+			t.Errorf("it is not so that %s", c.what)
+		}
+	}
+}
+
+func TestWhatASuccessorHasRevivedIsCountedOnce(t *testing.T) {
+	f, _ := withOneSmallProxy(heavy)
+	f.machine.Atlas.DeclareLost(f.machine.Atlas.Shelf(1))
+	nameSuccessor := func() *atlas.Shelf {
+		a := f.agree(func(p *plan) { recoveryPlanner{p, newLayout(p.next)}.recover() })
+		return a.Shelf(a.Shelf(1).Successor)
+	}
+	successor := nameSuccessor()
+	expect := func(when string, want int) {
+		t.Helper()
+		r := newRoom(&plan{next: f.machine.Atlas, news: f.news})
+		if size, has := r.sizes[successor.ID], r.bytes[successor.Home]; size != want || has != want {
+			t.Errorf("%s, the successor counts as %d bytes and its home as %d, and not %d", when, size, has, want)
+		}
+	}
+	expect("at first", heavy)
+	news := f.news.shelf(successor.ID)
+	news.Bytes, news.WaitingOn = small, &atlas.WaitingOn{Shelves: []object.ShelfID{2}}
+	expect("while it waits with objects of its own", heavy+small)
+	news.Bytes, news.WaitingOn = heavy, nil
+	expect("once it has revived all", heavy)
+	f.machine.Atlas.DeclareLost(successor)
+	successor = nameSuccessor()
+	expect("once that successor is lost too", heavy)
+}
