@@ -89,6 +89,6 @@ func swellingCertificates(r *Run) {
 	r.need(shown.Load() >= 400, "only %d certificates were asked for", shown.Load())
 	r.Check("LOAD-5", c.unserved([]string{seat}, failover, c.first()) == 0, "after strangers' certificates, an object is not served")
 	const share = 160 << 20 // of data, which this proxy does not use
-	r.Check("LOAD-5", c.first().PeakMemory() <= leastMemory-share, "strangers' certificates took an empty proxy with --memory 512MiB to %d MiB", c.first().PeakMemory()>>20)
+	r.Tally.Check("LOAD-5", c.first().PeakMemory() <= leastMemory-share, "strangers' certificates took an empty proxy with --memory 512MiB to %d MiB", c.first().PeakMemory()>>20)
 	c.staysWithinMemory("under strangers' certificates")
 }

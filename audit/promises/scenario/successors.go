@@ -36,10 +36,10 @@ func (c *cluster) shelfNumbered(id int) rig.Shelf {
 
 // holderAndVoter picks two of a shelf's three voters whose loss the atlas survives. It returns nil if there are none.
 func (c *cluster) holderAndVoter(s rig.Shelf) []*rig.Proxy {
-	atlas := c.Named(c.status().AtlasVoters...)
+	atlas := c.status().AtlasVoters
 	for _, voter := range s.Voters {
 		pair := c.Named(s.Holder, voter)
-		if voter != s.Holder && len(pair) == 2 && 2*len(rig.Without(atlas, pair...)) > len(atlas) {
+		if voter != s.Holder && len(pair) == 2 && 2*len(rig.Without(c.Named(atlas...), pair...)) > len(atlas) {
 			return pair
 		}
 	}
@@ -55,16 +55,14 @@ func destroy(group ...*rig.Proxy) {
 
 // giveUpStranded waits until a shelf is stranded, and begins the recovery of all that are. It does not wait for the end.
 func (c *cluster) giveUpStranded(shelf int) {
-	var ids []string
 	c.run.need(c.run.until(patience, func() bool { return c.shelfNumbered(shelf).Stranded }), "shelf %d is not stranded", shelf)
 	c.run.sleep(3 * time.Second)
 	for _, s := range c.status().Shelves {
 		if s.Stranded {
-			ids = append(ids, fmt.Sprint(s.ID))
+			path := fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true", s.ID) // an atlas with a new leader wants to be asked again
+			c.run.need(c.run.until(patience, func() bool { return c.first().Do("POST", path, "").Status == 200 }), "shelf %d cannot be given up", s.ID)
 		}
 	}
-	_, said := c.CommandFor(4*time.Second, c.first(), slices.Concat([]string{"recover", "--accept-data-loss"}, ids)...)
-	c.run.need(c.reportOn(shelf).Successor != 0, "the recovery of %v did not begin: %s", ids, said)
 }
 
 // lostSuccessor is bug 300. A shelf is recovered from a voter that lacks its last writes. Half of its objects move on,
@@ -81,7 +79,12 @@ func lostSuccessor(r *Run) {
 		keys = append(keys, fmt.Sprintf("balance/%d@%s", n, gone[0].Region))
 	}
 	writeAll := func(value string) {
-		load.Each(keys, len(keys), func(key string) { gone[0].Do("PUT", objects+key, value) })
+		load.Each(keys, len(keys), func(key string) {
+			id := withID(load.NewID())
+			for tries := 0; tries < 3 && gone[0].Do("PUT", objects+key, value, id).Status != 200; tries++ {
+				c.Sleep(200 * time.Millisecond)
+			}
+		})
 		for _, key := range keys {
 			r.need(strings.Contains(gone[0].Do("GET", objects+key, "").Body, `"value":`+value), "%s could not be set to %s", key, value)
 		}
