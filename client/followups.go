@@ -19,12 +19,12 @@ type FollowUp struct {
 	Procedure string          `json:"procedure,omitempty"`
 	Write     []string        `json:"write,omitempty"`
 	Read      []string        `json:"read,omitempty"`
-	Args      json.RawMessage `json:"args,omitempty"`
+	Args      json.RawMessage `json:"args,omitzero"`
 	Allowance int             `json:"allowance,omitempty"`
 
 	// These are set in a message.
 	Endpoint string          `json:"endpoint,omitempty"`
-	Value    json.RawMessage `json:"value,omitempty"`
+	Value    json.RawMessage `json:"value,omitzero"`
 
 	// The rest is set only in a listing. Carrier is the key of the object that it travels with.
 	Carrier string    `json:"carrier,omitempty"`

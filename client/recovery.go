@@ -43,6 +43,9 @@ type LostShelf struct {
 	Survivor string `json:"survivor"` // "" if there was none
 	Term     uint64 `json:"term"`     // of the survivor's last log entry
 	Index    uint64 `json:"index"`
+	// InheritedFrom are the retired or lost shelves whose objects and names it had taken over.
+	// If its survivor missed that, those are lost and in no list, however old they are.
+	InheritedFrom []uint32 `json:"inherited_from,omitempty"`
 }
 
 // KeyList counts keys. It names at most 20,000 of them, and none after an hour;

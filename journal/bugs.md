@@ -265,3 +265,11 @@ and the README describes [those that are open](../README.md#known-issues).
 | [311](bug-311-replicas-are-evened-out-by-number.md) | A proxy stays full beside empty ones | **open** |
 | [312](bug-312-a-recovered-shelf-counted-twice.md) | A shelf that was being recovered counted twice | fixed |
 | [313](bug-313-a-recovery-waits-for-clocks-that-were-ahead.md) | After clocks that were ahead, a recovery outlasts its test's limit | **open** |
+| [309](bug-309-a-browser-keeps-a-read.md) | A browser answered a read with a service token from its cache | fixed |
+| [314](bug-314-a-dead-connection-keeps-a-key.md) | One forgotten connection to an issuer kept a withdrawn key valid | fixed |
+| [315](bug-315-direct-fails-in-a-browser.md) | With `direct`, the TypeScript client could do nothing in a browser | fixed |
+| [316](bug-316-empty-arguments-left-out.md) | A call's answer left out a follow-up's empty arguments or value | fixed |
+| [321](bug-321-old-objects-in-no-list.md) | A recovery's report sent the operator after recent creations, when old objects were lost unlisted | fixed |
+| [322](bug-322-a-restore-without-room-never-ends.md) | A restore that overlapped large deploys could never be finished | fixed |
+| [323](bug-323-python-keeps-dead-connections.md) | With one URL, the Python client failed for minutes after its idle connections were forgotten | fixed |
+| [324](bug-324-a-hint-names-no-flag.md) | `follow-ups drop` and `retry` advised a flag that they do not have | fixed |

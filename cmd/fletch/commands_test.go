@@ -98,6 +98,14 @@ func strandedCluster(t *testing.T) *atomic.Int32 {
 	return &changes
 }
 
+func TestAReportWarnsThatInheritedObjectsMayBeInNoList(t *testing.T) {
+	var out strings.Builder
+	describeRecovery(&out, &client.Recovery{Shelves: []client.LostShelf{{ID: 7, Survivor: "a", InheritedFrom: []uint32{3}}}})
+	if !strings.Contains(out.String(), "Shelf 7 had taken over from shelves [3]") {
+		t.Error(out.String())
+	}
+}
+
 func TestRecoveryTakesAnExplicitWord(t *testing.T) {
 	changes := strandedCluster(t)
 	expectRun(t, "", []string{"status"}, 1, "Shelf 7 in osaka is STRANDED", "a (up), b (absent), c (removed)", "fletch recover 7")
@@ -216,6 +224,20 @@ func TestAnEmptySecretFileDoesNotKeepTheOldSecret(t *testing.T) {
 func TestABackupIsNotGivenTheNameOfAnImport(t *testing.T) {
 	t.Setenv("FLETCH_TOKEN", "t")
 	expectRun(t, "", []string{"backup", filepath.Join(t.TempDir(), "monday.jsonl"), "--url", "http://127.0.0.1:1"}, 1, "give it another name")
+}
+
+func TestOnlyCommandsThatTakeAnIDAreToldToRepeatWithIt(t *testing.T) {
+	unknown := &client.Error{Outcome: client.Unknown, ID: client.NewID()}
+	for _, path := range []string{"put", "delete", "call", "follow-ups drop", "follow-ups retry"} {
+		cmd, _, err := newRoot().Find(strings.Fields(path))
+		if err != nil {
+			t.Fatal(err)
+		}
+		said := (&printer{cmd: cmd}).failure(unknown).Error()
+		if strings.Contains(said, "--id") != (cmd.Flags().Lookup("id") != nil) {
+			t.Errorf("%s says: %s", path, said)
+		}
+	}
 }
 
 // The first time, each of these took effect at the proxy that is asked, and was not confirmed.

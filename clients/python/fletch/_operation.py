@@ -53,8 +53,9 @@ class Request:
 
 def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: Line) -> bytes | Failure:
     """Sends a request once. Unlike most HTTP libraries, http.client never resends one by itself."""
+    began = time.monotonic()
     # The proxy gives up a little before the caller, so that its reason arrives.
-    wait = max(min((deadline - time.monotonic()) * 0.9, MAX_ATTEMPT), 0.001)
+    wait = max(min((deadline - began) * 0.9, MAX_ATTEMPT), 0.001)
     try:
         connection = proxy.connect(wait + GRACE)
     except NETWORK_ERRORS as cause:
@@ -73,7 +74,7 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
         body = response.read()
     except NETWORK_ERRORS as cause:
         line.release()
-        connection.close()
+        proxy.discard(connection, began)
         return Failure.of(Unknown, cause)
     if line.release():
         proxy.keep(connection)

@@ -56,6 +56,12 @@ class Proxy:
                 return
         connection.close()
 
+    def discard(self, connection: http.client.HTTPConnection, since: float) -> None:
+        """Closes a connection that failed. If the proxy has been silent since, a firewall may have forgotten the idle ones too."""
+        connection.close()
+        if self.heard_at < since:
+            self.close()
+
     def close(self) -> None:
         while connection := self._take_idle():
             connection.close()

@@ -36,6 +36,18 @@ class Retries(Case):
         self.assertEqual(self.client(*silent, self.proxy(unavailable, stored), hedge_after=0.05, timeout=15).put("k", 1), 7)
         self.assertLess(sum(len(proxy.requests) for proxy in silent), 18)  # or it came back only by chance
 
+    @mock.patch.multiple("fletch._operation", MAX_ATTEMPT=0.5, GRACE=0.5)
+    def test_idle_connections_that_were_forgotten_cost_one_attempt_in_all(self):
+        forgotten = set()
+        proxy = self.proxy(lambda request: silence(request) if request.client_address in forgotten else stored(request))
+        client = self.client(proxy, timeout=10)
+        kept = client._proxies[0]
+        connections = [kept.connect(30) for _ in range(20)]
+        forgotten.update(connection.sock.getsockname() for connection in connections)
+        for connection in connections:
+            kept.keep(connection)
+        self.assertEqual(client.put("k", 1), 7)
+
     def test_ten_seconds_are_enough_to_get_past_a_silent_region(self):
         client = self.client(*(self.proxy(silence) for _ in range(3)), self.proxy(stored), timeout=10)
         self.assertEqual(client.put("k", 1), 7)

@@ -66,6 +66,21 @@ func TestTheAtlasItselfKeepsARestoreFromOverfillingTheSetup(t *testing.T) {
 	}
 }
 
+func TestARestoreThatHasNoRoomEndsOnceModulesAreRemoved(t *testing.T) {
+	large := strings.Repeat("<", 700<<10)
+	a := &Atlas{Restore: Restore{ID: "r", Stage: Loading}, Modules: []Module{{Name: "own", Version: 1, Source: large}}}
+	end := Command{EndRestore: &RestoreEnd{ID: "r", Setup: Setup{Modules: []Module{{Name: "saved", Source: large}}}}}
+	if a.Do(end) == nil {
+		t.Fatal("both modules fit")
+	}
+	if err := a.Do(Command{Deploy: &Module{Name: "own"}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := a.Do(end); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAFullSetupLetsKeysAndSecretsBeReplaced(t *testing.T) {
 	a := &Atlas{
 		Modules:   []Module{{Name: "large", Source: strings.Repeat("#", FullSetup)}},

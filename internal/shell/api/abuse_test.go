@@ -148,6 +148,16 @@ func TestABrowserKeepsNoAnswerToAUser(t *testing.T) {
 	}
 }
 
+func TestABrowserKeepsNoAnswerToAServiceToken(t *testing.T) {
+	h := start(t, Config{})
+	h.expect(h.send("PUT /v1/objects/a", "1"), 200, "")
+	for _, request := range []string{"GET /v1/objects/a", "GET /v1/objects/absent", "GET /v1/objects?prefix=a", "GET /v1/tokens"} {
+		if got := h.send(request, "").Header.Get("Cache-Control"); got != "no-store" {
+			t.Errorf("%s has Cache-Control %q", request, got)
+		}
+	}
+}
+
 func TestLongRequestsThatNeverEndKeepNoWatchOut(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Read: time.Hour}})
 	long := keyRange(strings.Repeat("k", 100), 0, watch.MaxKeys)

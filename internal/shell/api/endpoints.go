@@ -47,7 +47,6 @@ func (s *adminHandlers) putEndpoint(x *exchange) *problem {
 		}
 		secret = e.Secret
 	}
-	x.Response.Header.Set("Cache-Control", "no-store")
 	return x.answerWith(client.Endpoint{Name: change.Name, URL: change.URL, CA: change.CA, Secret: encodeSecret(secret)})
 }
 

@@ -134,11 +134,11 @@ func DescribeFollowUp(f *object.FollowUp) client.FollowUp {
 	}
 	if f.Message != nil {
 		described.Endpoint = f.Message.Endpoint
-		described.Value = f.Message.Value
+		described.Value = orNil(f.Message.Value)
 		return described
 	}
 	described.Procedure = f.Call.Module + "." + f.Call.Function
-	described.Args = f.Call.Args
+	described.Args = orNil(f.Call.Args)
 	described.Allowance = int(f.Allowance)
 	for i, key := range f.Keys {
 		if i < int(f.Writes) {
@@ -148,6 +148,14 @@ func DescribeFollowUp(f *object.FollowUp) client.FollowUp {
 		}
 	}
 	return described
+}
+
+// orNil keeps an empty text, which is no JSON, out of an answer.
+func orNil(value []byte) []byte {
+	if len(value) == 0 {
+		return nil
+	}
+	return value
 }
 
 func describeContext(outcome *object.Outcome) (described client.CallContext) {

@@ -63,6 +63,22 @@ func TestACallsAnswerTellsOfItsContext(t *testing.T) {
 	}
 }
 
+func TestACallsAnswerShowsEmptyArgumentsAndValues(t *testing.T) {
+	h := start(t, Config{})
+	const code = `
+def plan(objects, args, ctx):
+    ctx.later(60, "jobs.plan", write=["a"], args=args)
+    ctx.send("warehouse", args)
+`
+	_, err := h.client(adminSecret).Deploy(t.Context(), "jobs", code)
+	must(t, err)
+	for _, empty := range []string{`{}`, `[]`, `""`} {
+		for _, member := range []string{`"args":`, `"value":`} {
+			h.expect(h.send("POST /v1/call/jobs.plan", `{"write":["a"],"args":`+empty+`}`), 200, member+empty)
+		}
+	}
+}
+
 func TestAUserIsNotShownFollowUps(t *testing.T) {
 	op := &object.Operation{Keys: []object.Key{"a"}, User: &object.User{Subject: "ana"}}
 	outcome := &object.Outcome{Versions: []object.Version{1}, Context: &object.Context{Now: 1}, FollowUps: []*object.FollowUp{failedCall}}

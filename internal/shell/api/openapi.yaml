@@ -1196,6 +1196,7 @@ components:
               survivor: {type: string, description: The proxy whose log stood in for the shelf. Empty if there was none.}
               term: {type: integer}
               index: {type: integer}
+              inherited_from: {type: array, items: {type: integer}, description: "The retired or lost shelves that it had taken over. If the survivor missed that, their objects are lost and in no list, however old."}
         successor: {type: integer, description: The new shelf. 0 until there is one.}
         done: {type: boolean}
         awaited_shelves: {type: array, items: {type: integer}}

@@ -63,3 +63,17 @@ func TestASecondClusterIsShownAndBarsARecoveryUnlessOverridden(t *testing.T) {
 	_, err = c.Recover(ctx, 9, true)
 	must(t, err)
 }
+
+func TestAReportNamesTheShelvesThatALostOneHadTakenOver(t *testing.T) {
+	h := start(t, Config{})
+	next := h.Atlas().Edit()
+	next.Shelves = []atlas.Shelf{
+		{ID: 1, Home: 2, State: atlas.Retired, Successor: 4},
+		{ID: 2, Home: 1, State: atlas.Lost, Successor: 4},
+		{ID: 3, Home: 2, State: atlas.Retired, Successor: 5},
+		{ID: 4, Home: 1, State: atlas.Lost, Successor: 5},
+		{ID: 5, Home: 1, State: atlas.Open, Recovery: &atlas.RecoveryReport{}},
+	}
+	h.atlas.Store(next)
+	h.expect(h.send("GET /v1/shelves/4/recovery", ""), 200, `"inherited_from":[1,2]`)
+}

@@ -328,6 +328,16 @@ func TestAUsersStreamsEndWithHerRightToThem(t *testing.T) {
 	ends(public)
 }
 
+func TestAPageMayAskForTheHolder(t *testing.T) {
+	h := start(t, Config{})
+	must(t, h.client(adminSecret).SetOrigins(t.Context(), "*"))
+	r := h.send("OPTIONS /v1/objects/a", "", "Origin: https://shop.example", "Access-Control-Request-Method: GET")
+	if !strings.Contains(r.Header.Get("Access-Control-Allow-Headers"), "Fletch-Direct") ||
+		!strings.Contains(r.Header.Get("Access-Control-Expose-Headers"), "Fletch-Holder") {
+		t.Errorf("the preflight got %v", r.Header)
+	}
+}
+
 func TestOnlyConfiguredOriginsMayCallFromABrowser(t *testing.T) {
 	h := start(t, Config{})
 	const shop, asks = "Origin: https://shop.example", "Access-Control-Request-Method: POST"

@@ -28,7 +28,6 @@ func (s *Server) watch(x *exchange) *problem {
 	x.conn.stream = stream
 	s.conns.move(x.conn, streaming)
 	x.SetContentType("text/event-stream")
-	x.Response.Header.Set("Cache-Control", "no-store")
 	x.Response.Header.Set("X-Accel-Buffering", "no") // for nginx
 	x.Response.SkipBody = true
 	x.SetConnectionClose()

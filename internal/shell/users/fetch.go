@@ -27,7 +27,9 @@ const (
 )
 
 var web = &http.Client{
-	Timeout: fetchTimeout,
+	// A kept connection of HTTP/2 that a firewall has forgotten would fail every fetch for a quarter of an hour.
+	Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, ForceAttemptHTTP2: true, TLSHandshakeTimeout: fetchTimeout},
+	Timeout:   fetchTimeout,
 	CheckRedirect: func(next *http.Request, earlier []*http.Request) error {
 		if len(earlier) > 3 {
 			return errors.New("too many redirects")
