@@ -273,3 +273,6 @@ and the README describes [those that are open](../README.md#known-issues).
 | [322](bug-322-a-restore-without-room-never-ends.md) | A restore that overlapped large deploys could never be finished | fixed |
 | [323](bug-323-python-keeps-dead-connections.md) | With one URL, the Python client failed for minutes after its idle connections were forgotten | fixed |
 | [324](bug-324-a-hint-names-no-flag.md) | `follow-ups drop` and `retry` advised a flag that they do not have | fixed |
+| [325](bug-325-recover-says-no-voter-answers.md) | `fletch recover` said that no voter answers while it fetched from two | fixed |
+| [327](bug-327-a-recovery-undoes-a-delete.md) | A recovery undid a delete that a lost bucket had recorded | fixed |
+| [329](bug-329-a-handover-restarts-a-recovery.md) | On slow links, handovers make a recovery start again and again | **open** |
