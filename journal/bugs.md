@@ -277,3 +277,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [327](bug-327-a-recovery-undoes-a-delete.md) | A recovery undid a delete that a lost bucket had recorded | fixed |
 | [329](bug-329-a-handover-restarts-a-recovery.md) | On slow links, handovers make a recovery start again and again | **open** |
 | [326](bug-326-no-join-token-after-a-large-region.md) | No join token after the loss of a region with half of the proxies | fixed |
+| [334](bug-334-a-cut-off-proxy-refuses-a-new-join-token.md) | A proxy that was cut off refused a confirmed join token for good | fixed |

@@ -127,12 +127,15 @@ type Admit func(ctx context.Context, join atlas.Command, since atlas.Version) (*
 //
 // The atlas must be from before the handshake, which the joiner was alive to hear. By the time
 // that its request arrives it may have crashed, and another proxy may have its name.
-func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, now object.Millis, admit Admit) error {
+// Unless it is complete, it may lack a new token, so the joiner is left to ask again, or elsewhere.
+func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, complete bool, now object.Millis, admit Admit) error {
 	var p joinRequest
 	if err := json.NewDecoder(io.LimitReader(conn, maxJoinRequest)).Decode(&p); err != nil {
 		return errors.New("no join request could be read")
 	}
-	if err := p.check(a, now); err != nil {
+	if err := p.check(a, now); errors.Is(err, ErrUnknownToken) && !complete {
+		return respond(conn, joinResponse{Error: "it does not know the join token, but its atlas may be old"})
+	} else if err != nil {
 		return respond(conn, joinResponse{Error: err.Error(), Final: true})
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)

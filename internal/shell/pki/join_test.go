@@ -24,6 +24,7 @@ type door struct {
 	mu      sync.Mutex
 	atlas   *atlas.Atlas
 	agreed  *atlas.Atlas // the leader's, if that is newer
+	cutOff  bool         // its atlas may lack a confirmed token
 	failure error        // of the atlas's leader
 	errors  []string     // as they would be logged
 }
@@ -35,7 +36,7 @@ func openDoor(t *testing.T, a *atlas.Atlas, config *tls.Config) *door {
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			d.with(func() {
-				if err := ServeJoin(t.Context(), conn.(*tls.Conn), d.atlas, today, d.admit); err != nil {
+				if err := ServeJoin(t.Context(), conn.(*tls.Conn), d.atlas, !d.cutOff, today, d.admit); err != nil {
 					d.errors = append(d.errors, err.Error())
 				}
 			})
@@ -102,6 +103,19 @@ func TestASeedThatMissedARevocationAdmitsNobodyWithThatToken(t *testing.T) {
 	if _, err := Join(t.Context(), d.addr, secret, must(NewKey()), newcomer); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("the join ended with %v", err)
 	}
+}
+
+func TestASeedWhoseAtlasMayBeOldRefusesNoNewTokenForGood(t *testing.T) {
+	a, self := bootstrap()
+	newer := a.Edit()
+	secret, key := joinToken(newer, 0), must(NewKey())
+	d := openDoor(t, a, self.PeerConfig())
+	d.with(func() { d.cutOff = true })
+	if _, err := Join(t.Context(), d.addr, secret, key, newcomer); err == nil || errors.Is(err, ErrRefused) {
+		t.Fatalf("while it is cut off: %v", err)
+	}
+	d.with(func() { d.atlas, d.cutOff = newer, false })
+	must(Join(t.Context(), d.addr, secret, key, newcomer))
 }
 
 func TestBadCommandsAreRefused(t *testing.T) {
