@@ -262,3 +262,16 @@ No limit, timing, workload or seed has changed, nor any breakage, `audit/PROMISE
 | Test | Change |
 |---|---|
 | The Python test of [bug 252](bug-252-copies-share-a-slow-link.md) | It reported a skip, and is now an `expectedFailure`, so a pass is an error. Its URLs, sizes and timeouts are the same. To keep luck out, five puts in a row must get through, and the link's 0.5 s pass in 50 steps. A failure of the control, or any outcome but "unknown", is still a real one |
+
+Checked by somebody who did not write it, by reading and beside 40 busy loops on one core.
+
+| Question | Verdict |
+|---|---|
+| Is it as strict? | Yes. It demands five puts where it demanded one, and the control is the same |
+| Can it pass by luck? | **It could.** On a starved core the copies bunch, and the last of a bunch ends before the next begins: 6 puts of 25 got through. So now a copy must also find the link empty, which demands more of the client. Then none of 32 got through |
+| Can it fail falsely? | The 50 steps took at most 1.6 s, and the control allows 2.5 s for each attempt. By reading, the time can run out while no copy is open, which is a refusal and was an error. With the link's own code, `too_slow`, that now counts as the bug |
+
+## TypeScript's prompt failure
+| Test | Change |
+|---|---|
+| "a write returns to a proxy that failed at once before it has tried all silent ones" | Its text is the same. It runs after the other tests of its file, and not beside them. Their start and the first loading of `fetch` delayed its 503, which the client rightly took for silence from 2.5 s on. Beside 40 busy loops on one core, that 503 took 4.6 and 6.2 s, and now 0.4 and 1.5 s |

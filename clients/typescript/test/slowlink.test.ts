@@ -86,21 +86,22 @@ describe("slow links and silent proxies", { concurrency: true }, () => {
     assert.equal(await (await behindSilentProxies(t, 3)).put("k", 1, { timeoutMs: 12_000 }), 7);
   });
 
-  test("a write returns to a proxy that failed at once before it has tried all silent ones", async (t) => {
-    let asked = 0;
-    const server = createServer((request, response) => {
-      if (request.url?.startsWith("/0/")) response.writeHead(asked++ === 0 ? 503 : 200).end('{"version":7}');
-    }).listen(0, "127.0.0.1");
-    await once(server, "listening");
-    t.after(() => server.close().closeAllConnections());
-    const urls = Array.from({ length: 10 }, (_, proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`);
-    assert.equal(await new Client({ urls, token: "t" }).put("k", 1), 7);
-  });
-
   test("a watch gets past a silent region", async (t) => {
     for await (const event of (await behindSilentProxies(t, 4)).watch(["k"], { signal: AbortSignal.timeout(45_000) })) {
       if (event.type === "object") return;
     }
     assert.fail("it got no state");
   });
+});
+
+// The client times the failure. So this runs alone, after the others, or their work and the first loading of fetch would count as silence.
+test("a write returns to a proxy that failed at once before it has tried all silent ones", async (t) => {
+  let asked = 0;
+  const server = createServer((request, response) => {
+    if (request.url?.startsWith("/0/")) response.writeHead(asked++ === 0 ? 503 : 200).end('{"version":7}');
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  const urls = Array.from({ length: 10 }, (_, proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`);
+  assert.equal(await new Client({ urls, token: "t" }).put("k", 1), 7);
 });
