@@ -50,7 +50,8 @@ type Event struct {
 // acknowledged before the call. There is no order between keys.
 //
 // It reconnects by itself, at other proxies if need be, and never goes back. Its keys are stale
-// meanwhile, and while a slow network or a slow caller keeps it over 3 s behind. It ends when the context does, and with an error only if a proxy refuses
+// meanwhile, and from when a slow network or a slow caller makes an event over 3 s late until it has caught up.
+// Late heartbeats alone do not make them so. It ends when the context does, and with an error only if a proxy refuses
 // it for good, as when the token has expired and there is no newer one. A token source that fails is asked again.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {

@@ -277,4 +277,8 @@ and the README describes [those that are open](../README.md#known-issues).
 | [327](bug-327-a-recovery-undoes-a-delete.md) | A recovery undid a delete that a lost bucket had recorded | fixed |
 | [329](bug-329-a-handover-restarts-a-recovery.md) | On slow links, handovers make a recovery start again and again | **open** |
 | [326](bug-326-no-join-token-after-a-large-region.md) | No join token after the loss of a region with half of the proxies | fixed |
+| [330](bug-330-a-start-with-another-url.md) | A start with another `--advertise-url` got a certificate that did not fit its URL | fixed |
+| [331](bug-331-an-expired-token-keeps-its-name.md) | An expired token kept its name | fixed |
+| [332](bug-332-a-gone-proxy-hands-over.md) | `leave` said that a proxy which had gone was handing everything over | fixed |
+| [333](bug-333-an-issuer-moves-its-keys.md) | A withdrawn key stays valid if its issuer has moved its keys to another URL | **open** |
 | [334](bug-334-a-cut-off-proxy-refuses-a-new-join-token.md) | A proxy that was cut off refused a confirmed join token for good | fixed |

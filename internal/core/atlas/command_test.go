@@ -103,3 +103,20 @@ func TestAFullSetupLetsKeysAndSecretsBeReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpiredTokenGivesUpItsName(t *testing.T) {
+	a := &Atlas{Tokens: []Token{{Name: "admin", Hash: []byte("lasting")}, {Name: "on-call", Hash: []byte("monday"), Expires: 100}}}
+	tuesday := Command{AddToken: &Token{Name: "on-call", Hash: []byte("tuesday"), Expires: 200}}
+	if a.DoAt(tuesday, 99) == nil || a.DoAt(Command{AddToken: &Token{Name: "admin"}}, 100) == nil {
+		t.Error("a token that is valid has lost its name")
+	}
+	if err := a.DoAt(tuesday, 100); err != nil {
+		t.Errorf("once the first has expired: %v", err)
+	}
+	if a.DoAt(Command{AddToken: &Token{Name: "on-call", Hash: []byte("monday"), Expires: 100}}, 101) == nil {
+		t.Error("a late copy of the first command has succeeded")
+	}
+	if len(a.Tokens) != 2 || string(a.Tokens[1].Hash) != "tuesday" {
+		t.Errorf("the tokens are %v", a.Tokens)
+	}
+}

@@ -37,3 +37,19 @@ func TestTheFolderThatWasJustMadeTakesNoCommandUntilItIsConfirmed(t *testing.T) 
 	_, err = c.CreateJoinToken(ctx, time.Hour)
 	check(t, err)
 }
+
+// Clients are told the recorded URL, and would get a certificate for the other.
+func TestAStartWithAnotherURLIsRefused(t *testing.T) {
+	config := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", PeerListen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
+	created, err := NewBootstrapConfig(atlas.DefaultSettings(), time.Hour)
+	check(t, err)
+	config.Self = atlas.JoinRequest{Name: "a", Region: "north", Addr: "127.0.0.1:1", URL: "https://old.test:2"}
+	check(t, Bootstrap(config.Dir, config.Self, created))
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	check(t, Run(stopped, config))
+	config.Self.URL = "https://new.test:2"
+	if err := Run(stopped, config); err == nil || !strings.Contains(err.Error(), "joined with --advertise-url https://old.test:2") {
+		t.Errorf("a start with another URL: %v", err)
+	}
+}

@@ -113,6 +113,7 @@ func (c *Config) agreesWith(a *atlas.Atlas, self *atlas.Proxy) error {
 		{"--name", c.Self.Name, self.Name},
 		{"--region", c.Self.Region, a.Regions[self.Region].Name},
 		{"--advertise-addr", c.Self.Addr, self.Addr},
+		{"--advertise-url", c.Self.URL, self.URL},
 	} {
 		if flag, given, recorded := field[0], field[1], field[2]; given != "" && given != recorded {
 			return fmt.Errorf("%s joined with %s %s, not %s: to change that, join again with an empty folder", c.Dir, flag, recorded, given)
