@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"sync"
 	"time"
 
@@ -75,11 +74,7 @@ func (d *dialer) watchRemoved() {
 
 // visitRemoved tells a proxy that it is removed, to see whether it says the same. Neither end obeys.
 func (d *dialer) visitRemoved(a *atlas.Atlas, p *atlas.Proxy) {
-	tcp, err := d.table.addresses.connect(p.Addr)
-	if err != nil {
-		return
-	}
-	s, err := d.handshaker.secure(tcp, tls.Client)
+	s, err := d.visit(p.Addr)
 	if err != nil {
 		return
 	}
