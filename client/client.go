@@ -126,7 +126,7 @@ func newTransport(config *tls.Config) *http.Transport {
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: 5 * time.Second,
 		MaxIdleConnsPerHost: 256,
-		IdleConnTimeout:     5 * time.Minute,
+		IdleConnTimeout:     30 * time.Second, // a firewall may forget one, and each would then cost an attempt
 		DisableCompression:  true,
 	}
 }

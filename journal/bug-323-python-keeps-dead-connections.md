@@ -10,6 +10,6 @@ Found by: a tester of the clients and connectors
 
 **Fix.** When a connection fails, and its proxy has not been heard since the attempt began, the idle ones are closed too. The same goes for the opening of a watch.
 
-**Test.** `test_idle_connections_that_were_forgotten_cost_one_attempt_in_all`, in the Python client.
+**Test.** `test_idle_connections_that_were_forgotten_cost_one_attempt_in_all`, in `clients/python/tests/test_retry.py`.
 
 **Cost.** After a silence, new connections to that proxy.

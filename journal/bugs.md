@@ -282,3 +282,6 @@ and the README describes [those that are open](../README.md#known-issues).
 | [332](bug-332-a-gone-proxy-hands-over.md) | `leave` said that a proxy which had gone was handing everything over | fixed |
 | [333](bug-333-an-issuer-moves-its-keys.md) | A withdrawn key stays valid if its issuer has moved its keys to another URL | **open** |
 | [334](bug-334-a-cut-off-proxy-refuses-a-new-join-token.md) | A proxy that was cut off refused a confirmed join token for good | fixed |
+| [337](bug-337-go-keeps-dead-connections.md) | With one URL, the Go client failed for 150 s after its idle connections were forgotten | fixed |
+| [338](bug-338-python-keeps-dead-connections-beside-a-live-one.md) | The Python client kept its dead connections while one other lived | fixed |
+| [339](bug-339-a-dead-connection-stops-traces.md) | One forgotten connection to a collector stopped all traces | fixed |

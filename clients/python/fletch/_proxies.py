@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 AVOID_FOR = 5.0  # how long a proxy that failed or fell silent comes last
 CONNECT_TIMEOUT = 5.0
+IDLE_FOR = 30.0  # how long an idle connection may be used again. A firewall may forget it, and each would then cost an attempt
 MAX_IDLE = 256  # connections to one proxy
 
 
@@ -22,7 +23,7 @@ class Proxy:
         self._tls = (tls or ssl.create_default_context()) if self._url.scheme == "https" else None
         self._port = self._url.port or (443 if self._tls else 80)
         self._lock = threading.Lock()
-        self._idle: list[http.client.HTTPConnection] = []
+        self._idle: list[tuple[http.client.HTTPConnection, float]] = []  # each with the time when it was kept
         self.prefix = self._url.path.rstrip("/")
         self.failed_at = -math.inf
         self.heard_at = -math.inf  # when an answer last began to arrive
@@ -32,8 +33,9 @@ class Proxy:
 
     def connect(self, timeout: float) -> http.client.HTTPConnection:
         """Returns an open connection. If it raises, nothing has been sent."""
-        while connection := self._take_idle():
-            if not _readable(connection.sock):  # or else the proxy has closed it
+        while idle := self._take_idle():
+            connection, kept_at = idle
+            if time.monotonic() - kept_at < IDLE_FOR and not _readable(connection.sock):  # a readable one has been closed
                 return connection
             connection.close()
         host, timeout = self._url.hostname or "", min(timeout, CONNECT_TIMEOUT)
@@ -44,7 +46,7 @@ class Proxy:
         connection.connect()
         return connection
 
-    def _take_idle(self) -> http.client.HTTPConnection | None:
+    def _take_idle(self) -> tuple[http.client.HTTPConnection, float] | None:
         with self._lock:
             return self._idle.pop() if self._idle else None
 
@@ -52,7 +54,7 @@ class Proxy:
         """Takes back a connection whose answer has been read."""
         with self._lock:
             if connection.sock is not None and len(self._idle) < MAX_IDLE:
-                self._idle.append(connection)
+                self._idle.append((connection, time.monotonic()))
                 return
         connection.close()
 
@@ -63,8 +65,8 @@ class Proxy:
             self.close()
 
     def close(self) -> None:
-        while connection := self._take_idle():
-            connection.close()
+        while idle := self._take_idle():
+            idle[0].close()
 
 
 def _readable(sock: socket.socket) -> bool:

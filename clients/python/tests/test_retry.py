@@ -48,6 +48,16 @@ class Retries(Case):
             kept.keep(connection)
         self.assertEqual(client.put("k", 1), 7)
 
+    @mock.patch("fletch._proxies.IDLE_FOR", 0.05)
+    def test_a_connection_that_was_long_idle_is_not_used(self):
+        kept = self.client(self.proxy(stored))._proxies[0]
+        old = kept.connect(30)
+        kept.keep(old)
+        time.sleep(0.1)
+        new = kept.connect(30)
+        self.addCleanup(new.close)
+        self.assertIsNot(new, old)
+
     def test_ten_seconds_are_enough_to_get_past_a_silent_region(self):
         client = self.client(*(self.proxy(silence) for _ in range(3)), self.proxy(stored), timeout=10)
         self.assertEqual(client.put("k", 1), 7)

@@ -12,8 +12,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -108,7 +111,20 @@ func New(config Config, proxy, region string, registry prometheus.Registerer, lo
 	if self, err = resource.Merge(self, resource.Environment()); err != nil {
 		return nil, err
 	}
-	return newTracer(config, registry, sdk.WithResource(self), sdk.WithBatcher(exporter, sdk.WithMaxExportBatchSize(batchSpans))), nil
+	return newTracer(config, registry, sdk.WithResource(self), sdk.WithBatcher(redialing{exporter}, sdk.WithMaxExportBatchSize(batchSpans))), nil
+}
+
+// redialing closes the connection of an export that failed. HTTP/2 would keep one that a firewall has forgotten.
+type redialing struct{ sdk.SpanExporter }
+
+func (r redialing) ExportSpans(ctx context.Context, spans []sdk.ReadOnlySpan) error {
+	var used atomic.Pointer[net.Conn]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { used.Store(&got.Conn) }})
+	err := r.SpanExporter.ExportSpans(ctx, spans)
+	if conn := used.Load(); err != nil && conn != nil {
+		_ = (*conn).Close()
+	}
+	return err
 }
 
 func newTracer(config Config, registry prometheus.Registerer, options ...sdk.TracerProviderOption) *Tracer {

@@ -2,10 +2,16 @@ package tracing
 
 import (
 	"context"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,6 +150,37 @@ func TestASilentCollectorHoldsUpNoRequest(t *testing.T) {
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
 	tracer.Close(over)
+}
+
+func TestAFailedExportDoesNotLeaveItsConnectionToTheNext(t *testing.T) {
+	var first atomic.Value
+	collector := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if first.CompareAndSwap(nil, r.RemoteAddr); first.Load() == r.RemoteAddr {
+			w.WriteHeader(http.StatusBadRequest) // it stands for a timeout, which HTTP/2 survives as well
+		}
+	}))
+	collector.EnableHTTP2 = true
+	collector.StartTLS()
+	defer collector.Close()
+	trust := filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(trust, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: collector.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("OTEL_EXPORTER_OTLP_CERTIFICATE", trust)
+	tracer, err := New(Config{Endpoint: collector.URL, Limit: 1}, "a", "osaka", prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = tracer.provider.Shutdown(t.Context()) }()
+	export := func() error {
+		_, span := tracer.spans.Start(t.Context(), "span")
+		span.End()
+		return tracer.provider.ForceFlush(t.Context())
+	}
+	// The library may find out that the connection is closed only by trying it once more.
+	if export() == nil || export() != nil && export() != nil {
+		t.Error("the exports stay on their first connection")
+	}
 }
 
 func TestDecidingAllocatesNothing(t *testing.T) {
