@@ -14,7 +14,7 @@ import (
 type IssuerSpec struct {
 	Issuer    string   `json:"issuer"`    // its tokens' "iss"
 	Audiences []string `json:"audiences"` // of which a token's "aud" must have one
-	// JWKSURL is where its keys are published, and JWKS a fixed set instead. Without either,
+	// JWKSURL is where its keys or its OpenID configuration are published, and JWKS a fixed set instead. Without either,
 	// they are found by OpenID Connect's discovery.
 	JWKSURL string          `json:"jwks_url,omitempty"`
 	JWKS    json.RawMessage `json:"jwks,omitempty"`

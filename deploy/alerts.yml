@@ -172,7 +172,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: An issuer's keys cannot be fetched.
-          action: The known keys go on working. The log of the atlas's leader says which issuer it is, and why. If it has moved its keys, run `fletch issuer add` again.
+          action: The known keys go on working. The log of the atlas's leader says which issuer it is, and why. If its `--jwks-url` has moved, run `fletch issuer add` again.
 
       - alert: FletchConnectionsNearLimit
         expr: fletch_client_connections / fletch_client_connections_limit > 0.9

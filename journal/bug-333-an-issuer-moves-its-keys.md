@@ -1,17 +1,15 @@
-# Bug 333: a withdrawn key stays valid if its issuer has moved its keys to another URL
+# Bug 333: a withdrawn key stayed valid if its issuer had moved its keys to another URL
 
-State: open
+State: fixed
 
 Found by: a tester of the clients, by reading
 
-**How it shows.** An issuer changes its `jwks_uri`, and withdraws a key at the new URL. [The manual](../docs/callers.md#issuers) says that the key ends within a minute, but it stays valid, and new keys are refused.
-If the old URL fails, `FletchIssuerUnreachable` tells after 15 minutes. If it still serves the old keys, nothing tells. `fletch issuer add` again mends both.
+**How it showed.** In a test. An issuer changed its `jwks_uri`, and withdrew a key at the new URL. The key stayed valid, and new keys were refused. While the old URL served the old keys, no alert told.
 
-**Cause.** Discovery runs only at registration, and the atlas keeps only the URL that it found.
+**Cause.** Discovery ran only at registration, and the atlas kept the URL that it found.
 
-**Considered, and not built.** To discover before each fetch. The atlas does not say whether a URL was discovered or given, so this would overrule an operator's `--jwks-url`.
-And a fetch cannot store a new URL, so falling back to the stored one while discovery fails would bring withdrawn keys back.
+**Fix.** The atlas keeps the URL of the OpenID configuration instead, and each fetch follows it to the keys. A `--jwks-url` is kept as before.
 
-**What is left to try.** A field of `Issuer` that says that its URL was discovered, also in backups, and the URL in `IssuerKeys`. That is a change of format.
+**Test.** `TestAKeyEndsThoughItsIssuerHasMovedItsKeys`.
 
-**Test.** `TestAKeyEndsThoughItsIssuerHasMovedItsKeys` is expected to fail.
+**Cost.** Two requests for each fetch, which fails if either does. An issuer that an earlier build registered keeps its old URL until `fletch issuer add` is run again. An earlier build cannot refresh one that this build has registered.

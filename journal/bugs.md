@@ -280,7 +280,7 @@ and the README describes [those that are open](../README.md#known-issues).
 | [330](bug-330-a-start-with-another-url.md) | A start with another `--advertise-url` got a certificate that did not fit its URL | fixed |
 | [331](bug-331-an-expired-token-keeps-its-name.md) | An expired token kept its name | fixed |
 | [332](bug-332-a-gone-proxy-hands-over.md) | `leave` said that a proxy which had gone was handing everything over | fixed |
-| [333](bug-333-an-issuer-moves-its-keys.md) | A withdrawn key stays valid if its issuer has moved its keys to another URL | **open** |
+| [333](bug-333-an-issuer-moves-its-keys.md) | A withdrawn key stayed valid if its issuer had moved its keys to another URL | fixed |
 | [334](bug-334-a-cut-off-proxy-refuses-a-new-join-token.md) | A proxy that was cut off refused a confirmed join token for good | fixed |
 | [337](bug-337-go-keeps-dead-connections.md) | With one URL, the Go client failed for 150 s after its idle connections were forgotten | fixed |
 | [338](bug-338-python-keeps-dead-connections-beside-a-live-one.md) | The Python client kept its dead connections while one other lived | fixed |

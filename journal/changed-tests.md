@@ -275,3 +275,8 @@ Checked by somebody who did not write it, by reading and beside 40 busy loops on
 | Test | Change |
 |---|---|
 | "a write returns to a proxy that failed at once before it has tried all silent ones" | Its text is the same. It runs after the other tests of its file, and not beside them. Their start and the first loading of `fetch` delayed its 503, which the client rightly took for silence from 2.5 s on. Beside 40 busy loops on one core, that 503 took 4.6 and 6.2 s, and now 0.4 and 1.5 s |
+
+## An issuer's listing
+| Test | Change |
+|---|---|
+| `TestRegisteringAnIssuer` | The listing of a discovered issuer has the URL of its configuration, where it had that of its keys ([bug 333](bug-333-an-issuer-moves-its-keys.md)). The key that was found is demanded as before |

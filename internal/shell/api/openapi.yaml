@@ -1263,7 +1263,7 @@ components:
       properties:
         issuer: {type: string, description: The iss of its tokens.}
         audiences: {type: array, minItems: 1, items: {type: string}, description: A token's aud must have one of these.}
-        jwks_url: {type: string, description: "Where its keys are: https, or http on loopback. Without this or jwks, its OpenID configuration says where."}
+        jwks_url: {type: string, description: "Where its keys or its OpenID configuration are: https, or http on loopback. Without this or jwks, its OpenID configuration says where."}
         jwks: {type: object, description: A fixed JWK set.}
         namespace: {$ref: "#/components/schemas/Name"}
         rate: {$ref: "#/components/schemas/Rate"}

@@ -386,7 +386,7 @@ func TestRegisteringAnIssuer(t *testing.T) {
 		return h.send("PUT /v1/issuers/"+name, `{"audiences":["a"],`+strings.ReplaceAll(fields, "WEB", web.URL)+`}`)
 	}
 	h.expect(put("a", `"issuer":"WEB"`), 200, key.KeyID)
-	h.expect(h.send("GET /v1/issuers", ""), 200, `/keys","rate":20,"connections":16`)
+	h.expect(h.send("GET /v1/issuers", ""), 200, `/.well-known/openid-configuration","rate":20,"connections":16`)
 	h.expect(put("b", `"issuer":"WEB","namespace":"b"`), 400, "registered already")
 	h.expect(put("b", `"issuer":"b","jwks_url":"WEB/keys"`), 400, "a namespace of its own")
 	h.expect(put("b", `"issuer":"b","jwks_url":"WEB/keys","namespace":"b"`), 200, "")

@@ -67,9 +67,16 @@ func get(ctx context.Context, address string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(response.Body, maxDocument))
 }
 
-// FetchKeys is CleanKeys for the JWK set at a URL. If some keys are known already, it leaves out
-// the new ones for which there is no room, and does not refuse the set.
+// FetchKeys is CleanKeys for the JWK set at a URL, or that the OpenID configuration at a URL names.
+// If some keys are known already, it leaves out the new ones for which there is no room, and does not refuse the set.
 func FetchKeys(ctx context.Context, address string, known []byte) (keys []byte, leftOut int, err error) {
+	if strings.HasSuffix(address, configurationPath) {
+		found, err := fetchConfiguration(ctx, address)
+		if err != nil {
+			return nil, 0, err
+		}
+		address = found.KeysURL
+	}
 	set, err := get(ctx, address)
 	if err != nil {
 		return nil, 0, err
@@ -77,20 +84,37 @@ func FetchKeys(ctx context.Context, address string, known []byte) (keys []byte, 
 	return chooseKeys(set, known)
 }
 
-// Discover finds the URL of an issuer's keys, as OpenID Connect describes.
+// Discover checks an issuer's OpenID configuration, and returns its URL. That is kept in place of the keys', since they may move.
 func Discover(ctx context.Context, issuer string) (string, error) {
-	document, err := get(ctx, strings.TrimSuffix(issuer, "/")+"/.well-known/openid-configuration")
-	if err != nil {
-		return "", err
+	address := configurationURL(issuer)
+	found, err := fetchConfiguration(ctx, address)
+	if err == nil && found.Issuer != issuer {
+		err = found.misplaced()
 	}
-	var found struct {
-		Issuer  string `json:"issuer"`
-		KeysURL string `json:"jwks_uri"`
+	return address, err
+}
+
+const configurationPath = "/.well-known/openid-configuration"
+
+func configurationURL(issuer string) string {
+	return strings.TrimSuffix(issuer, "/") + configurationPath
+}
+
+type configuration struct {
+	Issuer  string `json:"issuer"`
+	KeysURL string `json:"jwks_uri"`
+}
+
+func (c configuration) misplaced() error {
+	return fmt.Errorf("its OpenID configuration is for %.200q", c.Issuer)
+}
+
+func fetchConfiguration(ctx context.Context, address string) (found configuration, err error) {
+	document, err := get(ctx, address)
+	if err == nil && (json.Unmarshal(document, &found) != nil || configurationURL(found.Issuer) != address) {
+		err = found.misplaced()
 	}
-	if json.Unmarshal(document, &found) != nil || found.Issuer != issuer {
-		return "", fmt.Errorf("its OpenID configuration is for %.200q", found.Issuer)
-	}
-	return found.KeysURL, nil
+	return found, err
 }
 
 // Refresher carries out the fetches that the core asks for. One that gets no keys changes nothing, so
