@@ -280,3 +280,24 @@ Checked by somebody who did not write it, by reading and beside 40 busy loops on
 | Test | Change |
 |---|---|
 | `TestRegisteringAnIssuer` | The listing of a discovered issuer has the URL of its configuration, where it had that of its keys ([bug 333](bug-333-an-issuer-moves-its-keys.md)). The key that was found is demanded as before |
+
+## From 2780331b to 481267e9
+By somebody who wrote none of it, by reading alone. Python's test of bug 252 is judged above. No seed has changed, and no test has ceased to have to pass.
+
+| Change | Verdict |
+|---|---|
+| `time-waiters` | Stricter in most ways: the objects begin at different holders, a round with callers at each comes first, a write that is served after the limit no longer counts, and there is no verdict unless calls waited. **One timing is easier:** the callers of a round stay for 16 s, where they stayed for 25 s. The limit is 10 s, so a write that they block is caught if it begins within 3 s of the first, where that was 12 s |
+| `joins-after-recovery` | It keeps every check, and adds that a stranded shelf gains no voter. Four proxies join where two did, and there is no verdict unless they join in time. They start just after `recover-atlas`, so it no longer plays proxies that are already asking during it |
+| `unreadPipe` | As strict: the stalled pipe is full as before. The closed one is now filled first, and a write to it fails all the same |
+| `TestAHomeThatReturnsWithLessMemoryWaitsForRoom` | Stricter: the same steps, and it must pass again |
+| TypeScript's prompt failure | As strict: its text, limits and ten URLs are the same. It only runs alone |
+| `door` in the tests of `pki`, and `LogTo` in the rig | As strict: only new tests set `cutOff` or `LogTo` |
+| `audit/PROMISES.md`, the breakages | Rows, scenarios and breakages were only added |
+
+**These promises became weaker.** None of these sentences is a fix.
+
+| Where | What is weaker |
+|---|---|
+| `docs/operations.md`, join tokens | While half of the roll is silent, one is confirmed without most proxies, and a recovery of the atlas may lose it. That is the cost of the fix of [bug 326](bug-326-no-join-token-after-a-large-region.md) |
+| `docs/recovery.md`, `inherited_from` | Old objects may be lost and in no list. The report now says so ([bug 321](bug-321-old-objects-in-no-list.md)) |
+| README, bugs 310, 311, 313 and 329 | They are open, and each has an expected failure |
