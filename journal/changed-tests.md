@@ -301,3 +301,12 @@ By somebody who wrote none of it, by reading alone. Python's test of bug 252 is 
 | `docs/operations.md`, join tokens | While half of the roll is silent, one is confirmed without most proxies, and a recovery of the atlas may lose it. That is the cost of the fix of [bug 326](bug-326-no-join-token-after-a-large-region.md) |
 | `docs/recovery.md`, `inherited_from` | Old objects may be lost and in no list. The report now says so ([bug 321](bug-321-old-objects-in-no-list.md)) |
 | README, bugs 310, 311, 313 and 329 | They are open, and each has an expected failure |
+
+## From 481267e9 to 14fcdd95
+By somebody who wrote none of it, by reading alone.
+
+| Change | Verdict |
+|---|---|
+| `TestRegisteringAnIssuer` | As strict: the list must show the URL of the configuration, where it showed that of the keys. The key must still be found, and the limits are the same |
+| The comment of `Watch` in Go | **A weaker promise:** late heartbeats alone do not make keys stale. The code is the same |
+| `docs/recovery.md`, `rebuilt_buckets` | **A weaker promise:** the operator must also look for objects that had moved to the lost shelf |
