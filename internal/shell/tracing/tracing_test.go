@@ -178,8 +178,8 @@ func TestAFailedExportDoesNotLeaveItsConnectionToTheNext(t *testing.T) {
 		return tracer.provider.ForceFlush(t.Context())
 	}
 	// The library may find out that the connection is closed only by trying it once more.
-	if export() == nil || export() != nil && export() != nil {
-		t.Error("the exports stay on their first connection")
+	if errs := []error{export(), export(), export()}; errs[0] == nil || errs[2] != nil {
+		t.Errorf("the exports ended with %v", errs)
 	}
 }
 
