@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -173,4 +176,50 @@ func TestMostProxiesThatAreRestoredAndCutOffDoNotReviveFormerVoters(t *testing.T
 		}
 		expectNeverStale(s, "osaka-2", p.key, 15*time.Second)
 	})
+}
+
+// No disk is old. While a holder is frozen, its two other voters are replaced, erase their replicas, and are planned again.
+func TestErasedVotersDoNotReviveAFrozenHolder(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, id := s.Create("osaka-2"), s.Shelf("osaka-2")
+		first := votersOf(s, id)
+		holder, others := first[0], first[1:]
+		// All that still reaches the holder is answers to its heartbeats.
+		story.Intercept(s, func(l story.Sent[wire.Message]) bool {
+			m, ok := l.Message.(*replica.Message)
+			return l.To == holder && l.From != holder && (!ok || m.Group != replica.GroupID(id) || raftpb.MessageType(m.Type) != raftpb.MsgHeartbeatResp)
+		})
+		thaw := holder.Freeze()
+		var heals []func()
+		for _, m := range first {
+			if m != holder {
+				heals = append(heals, s.Isolate(m))
+				for _, neighbour := range s.In(m.Region) {
+					if neighbour != m {
+						neighbour.Kill()
+					}
+				}
+			}
+			s.Await("another voter", func() bool { return !slices.Contains(s.Atlas().Members(id), m.ID()) })
+			s.Advance(10 * time.Second)
+		}
+		s.MustPut("osaka-1", key, "1")
+
+		// They hear no later leader, and no append, which would show the holder that they have lost entries.
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			kind := raftpb.MessageType(l.Message.Type)
+			return l.Message.Group == replica.GroupID(id) && slices.Contains(others, l.To) &&
+				(kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat && l.From != holder)
+		})
+		for _, heal := range heals {
+			heal()
+		}
+		s.Advance(20 * time.Second)
+		s.Await("the voters to move back", func() bool {
+			return slices.Contains(s.Atlas().Members(id), others[0].ID()) && slices.Contains(s.Atlas().Members(id), others[1].ID())
+		})
+		s.Advance(time.Second)
+		thaw()
+		expectNeverStale(s, holder.Name, key, 3*time.Second)
+	}, story.Pull, func(s *atlas.Settings) { s.Replicas, s.RetireAfter = 3, time.Hour })
 }

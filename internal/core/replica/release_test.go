@@ -184,3 +184,64 @@ func TestAnInvitationIsTakenUpThoughAChangeOfMembersCommitsWithIt(t *testing.T) 
 		t.Fatal("the transferee does not lead")
 	}
 }
+
+// No disk is old. While 1 is frozen with its clock, its two other voters are let go, erase their replicas, and are wanted again.
+func TestErasedReplicasConfirmNoReadOfADeposedLeader(t *testing.T) {
+	g := five(t)
+	g.follow(2, []id{1, 2, 3})
+	g.run(time.Second)
+	frozen, now := g.node(1), g.now
+	frozen.paused = true
+	cut := g.isolate(1)
+	g.commit(g.leader(2, 3), "x")
+	g.follow(3, []id{4, 6, 7})
+	for _, n := range []id{2, 3} {
+		g.await("the release", func() bool {
+			g.node(n).AskRelease(g.leader(4, 6, 7))
+			return g.node(n).Released()
+		})
+		g.node(n).Erase()
+		g.node(n).sync()
+		g.restart(n)
+	}
+	cut.end()
+
+	// An append would show 1 that they have lost entries. The harness has one clock, so 1 is played by hand.
+	g.intercept(func(p packet) bool { return p.from == 1 && p.is(raftpb.MsgApp) })
+	answers := g.watch(func(p packet) bool { return p.to == 1 && p.is(raftpb.MsgHeartbeatResp) })
+	frozen.inbox, frozen.host.Now = nil, now
+	frozen.Confirm(func() { t.Errorf("1 may read %q, though %q is committed", *frozen.applied, g.history) })
+	for range time.Second / hop {
+		now += hop
+		frozen.host.Now = now
+		for _, p := range frozen.inbox {
+			frozen.Receive(p.from, p.Message)
+		}
+		frozen.inbox = nil
+		frozen.Tick()
+		frozen.Advance()
+		if g.step(); t.Failed() {
+			return
+		}
+	}
+	if len(answers.seen) < 4 || frozen.LeaderTerm() == 0 {
+		t.Fatalf("the story needs a leader that is answered twice by each, and it has had %d answers", len(answers.seen))
+	}
+	frozen.paused = false
+	g.follow(4, []id{2, 3, 4})
+	g.recovers(2, 3, 4)
+}
+
+// Its answers complete "all voters" again once a leader has shown that it is no earlier one.
+func TestAnErasedReplicaKeepsALaterLeaderInOfficeWhileItIsEmpty(t *testing.T) {
+	g := five(t)
+	g.intercept(func(p packet) bool { return p.Snapshot != nil })
+	g.node(3).disk = replica.Saved{Vote: replica.Vote{Erased: 2}}
+	g.restart(g.order...)
+	g.await("a leader", func() bool { return len(g.leaders) > 1 })
+	terms := len(g.leaders)
+	g.run(5 * time.Second)
+	if leads := func(n *node) bool { return n.Leader() == n.host.Self }; len(g.leaders) > terms || !slices.ContainsFunc(g.nodes, leads) {
+		t.Fatal("the leader gave up while its snapshot was on the way")
+	}
+}
