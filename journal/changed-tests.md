@@ -286,8 +286,8 @@ By somebody who wrote none of it, by reading alone. Python's test of bug 252 is 
 
 | Change | Verdict |
 |---|---|
-| `time-waiters` | Stricter in most ways: the objects begin at different holders, a round with callers at each comes first, a write that is served after the limit no longer counts, and there is no verdict unless calls waited. **One timing is easier:** the callers of a round stay for 16 s, where they stayed for 25 s. The limit is 10 s, so a write that they block is caught if it begins within 3 s of the first, where that was 12 s |
-| `joins-after-recovery` | It keeps every check, and adds that a stranded shelf gains no voter. Four proxies join where two did, and there is no verdict unless they join in time. They start just after `recover-atlas`, so it no longer plays proxies that are already asking during it |
+| `time-waiters` | Stricter in most ways: the objects begin at different holders, a round with callers at each comes first, a write that is served after the limit no longer counts, and there is no verdict unless calls waited. The callers of a round were to stay for 16 s, which the review found easier, so they stay for 25 s as before |
+| `joins-after-recovery` | It keeps every check, and adds that a stranded shelf gains no voter. Four proxies join where two did, and there is no verdict unless they join in time. They start just after `recover-atlas`, so the review missed proxies that are already asking during it. The old scenario was therefore put back, as `joins-during-recovery` |
 | `unreadPipe` | As strict: the stalled pipe is full as before. The closed one is now filled first, and a write to it fails all the same |
 | `TestAHomeThatReturnsWithLessMemoryWaitsForRoom` | Stricter: the same steps, and it must pass again |
 | TypeScript's prompt failure | As strict: its text, limits and ten URLs are the same. It only runs alone |

@@ -94,7 +94,7 @@ func (c *cluster) writeBesideWaiters(at []*rig.Proxy, keys []string, ask func(cl
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	callers.Go(func() {
-		c.crowd(6, 16*time.Second, func(client int) {
+		c.crowd(6, 25*time.Second, func(client int) {
 			if reply := ask(client); reply.Final() {
 				ran.Add(1)
 			} else if reply.Took > time.Second {
@@ -138,7 +138,12 @@ func powerCutInAJoin(r *Run) {
 }
 
 // joinsAfterRecovery is bug 260. A shelf is lost with the atlas, but for one voter. Proxies join just after recover-atlas.
-func joinsAfterRecovery(r *Run) {
+func joinsAfterRecovery(r *Run) { joinsAroundRecovery(r, false) }
+
+// joinsDuringRecovery is the same with two proxies that are already asking to join.
+func joinsDuringRecovery(r *Run) { joinsAroundRecovery(r, true) }
+
+func joinsAroundRecovery(r *Run, early bool) {
 	c := r.start(size(3, 2))
 	c.spread(3)
 	status := c.status()
@@ -151,19 +156,19 @@ func joinsAfterRecovery(r *Run) {
 	via := c.first()
 	var code int
 	var said string
+	if early {
+		for _, region := range rig.Regions[3:5] {
+			c.Add(region).Seed = via
+		}
+		c.startAll(c.All()[6:]...)
+	}
 	r.need(r.until(patience, func() bool {
 		code, said = c.Command(nil, "recover-atlas", "--data", via.Data, "--assume-stopped", strings.Join(rig.Names(dead), ","))
 		return code == 0
 	}), "the atlas was not recovered: %s", said)
-	newcomers := []*rig.Proxy{c.Add(c.Members()[1].Region), c.Add(via.Region), c.Add("frankfurt"), c.Add("virginia")}
-	for _, p := range newcomers {
-		p.Seed = via
+	if !early {
+		c.joinBeforeStranding(via)
 	}
-	c.startAll(newcomers...)
-	r.need(r.until(4*time.Second, func() bool { // the atlas calls a shelf stranded after six
-		known := via.Send(rig.Request{Path: "/v1/status?local=true"}).Body
-		return !slices.ContainsFunc(newcomers, func(p *rig.Proxy) bool { return !strings.Contains(known, p.Name) })
-	}), "the newcomers did not join before the shelves were called stranded")
 	r.sleep(12 * time.Second)
 	after, _ := via.Status()
 	r.need(len(after.Proxies) >= 4 && slices.ContainsFunc(after.Shelves, func(s rig.Shelf) bool { return s.Stranded }), "no shelf is stranded")
@@ -177,6 +182,19 @@ func joinsAfterRecovery(r *Run) {
 			r.Check("OPS-4", slices.Contains(after.Shelves[i].Voters, survivor.Name), "the status hides %s among the voters of shelf %d: %v", survivor, was.ID, after.Shelves[i].Voters)
 		}
 	}
+}
+
+func (c *cluster) joinBeforeStranding(via *rig.Proxy) {
+	r := c.run
+	newcomers := []*rig.Proxy{c.Add(c.Members()[1].Region), c.Add(via.Region), c.Add("frankfurt"), c.Add("virginia")}
+	for _, p := range newcomers {
+		p.Seed = via
+	}
+	c.startAll(newcomers...)
+	r.need(r.until(4*time.Second, func() bool { // the atlas calls a shelf stranded after six
+		known := via.Send(rig.Request{Path: "/v1/status?local=true"}).Body
+		return !slices.ContainsFunc(newcomers, func(p *rig.Proxy) bool { return !strings.Contains(known, p.Name) })
+	}), "the newcomers did not join before the shelves were called stranded")
 }
 
 // withdraw takes a key out of the issuer's set.
