@@ -19,6 +19,8 @@ import (
 const (
 	// watchSilence is how long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second.
 	watchSilence = 3 * time.Second
+	// realWait without a heartbeat shows that it was not at hand, so that it is not the caller who made it late.
+	realWait = 100 * time.Millisecond
 	// A watch leaves a proxy at which a key stays stale, after a patience that doubles. The holder
 	// may be at fault, and all its watchers should not then go round the proxies.
 	firstPatience, longestPatience = 3 * time.Second, 30 * time.Second
@@ -50,8 +52,7 @@ type Event struct {
 // acknowledged before the call. There is no order between keys.
 //
 // It reconnects by itself, at other proxies if need be, and never goes back. Its keys are stale
-// meanwhile, and from when a slow network or a slow caller makes an event over 3 s late until it has caught up.
-// Late heartbeats alone do not make them so. It ends when the context does, and with an error only if a proxy refuses
+// meanwhile, and while a slow network or a slow caller keeps it over 3 s behind. It ends when the context does, and with an error only if a proxy refuses
 // it for good, as when the token has expired and there is no newer one. A token source that fails is asked again.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -87,7 +88,7 @@ type watch struct {
 	leftAt time.Time
 	// heardAt is when the present stream last completed an event or a heartbeat.
 	heardAt time.Time
-	// behind is set from an event that was seconds old when it was read, until a fresh heartbeat.
+	// behind is set from an event that was seconds old when it was read, or such a heartbeat that was waited for, until a fresh heartbeat.
 	behind bool
 	// leaveAt is when its patience with the present stream ends, if it has a reason to leave.
 	leaveAt time.Time
@@ -313,7 +314,8 @@ func parseObject(data []byte, o *Object) error {
 func (w *watch) takeHeartbeat(text []byte, last *pulse) {
 	if ms, err := strconv.ParseInt(string(text), 10, 64); err == nil {
 		last.beat(time.Duration(ms) * time.Millisecond)
-		w.setBehind(w.behind && last.old())
+		waited := time.Since(w.heardAt) > realWait // or a slow caller would be told stale and live for ever
+		w.setBehind((w.behind || waited) && last.old())
 	}
 }
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -86,6 +87,51 @@ func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
 				if len(got) == 4 {
 					break
 				}
+			}
+			if strings.Join(got, " ") != c.want {
+				t.Errorf("got %q, want %s", got, c.want)
+			}
+		})
+	}
+}
+
+func TestLateHeartbeatsMakeAWatchStaleUnlessItsCallerHeldThemUp(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		slowdown, pause time.Duration
+		want            string
+	}{
+		"a slow link":   {slowdown: 100, want: "1 stale live 2"},
+		"a slow caller": {slowdown: 1, pause: 4 * time.Second, want: "1 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				const object = "event: object\ndata: {\"key\":\"k\",\"version\":%d,\"value\":%[1]d}\n\n"
+				began := time.Now()
+				_, _ = fmt.Fprintf(w, object, 1)
+				for range 10 {
+					_, _ = fmt.Fprintf(w, ": %d\n\n", (time.Since(began) / c.slowdown).Milliseconds())
+					_ = http.NewResponseController(w).Flush()
+					time.Sleep(500 * time.Millisecond)
+				}
+				_, _ = fmt.Fprintf(w, ": 60000\n\n"+object, 2)
+			}))
+			defer server.Close()
+			fletch, err := client.New(client.Config{URLs: []string{server.URL}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var got []string
+			for e, err := range fletch.Watch(t.Context(), "k") {
+				if err != nil {
+					t.Fatal(err)
+				}
+				got = append(got, cmp.Or(string(e.Value), string(e.Kind)))
+				if e.Version == 2 {
+					break
+				}
+				time.Sleep(c.pause)
 			}
 			if strings.Join(got, " ") != c.want {
 				t.Errorf("got %q, want %s", got, c.want)

@@ -119,7 +119,7 @@ With these mended, the same starved run missed nothing, and showed the generator
 | **heartbeats with the stream's age, on busy streams too** | chosen. They ride on other writes, and the client compares only how far two clocks have run |
 
 A client that is behind says `stale` and passes the states on, since on a slow link it may never do better. If it stays behind it starts a new stream, which sheds the backlog.
-Only an event makes it `stale` that way. If old heartbeats did, a caller that takes seconds over each event would be told `stale` and `live` for ever.
+An old heartbeat makes it `stale` only if it had to wait for it ([bug 341](bug-341-late-heartbeats-leave-a-watch-live.md)). If all did, a caller that takes seconds over each event would be told `stale` and `live` for ever.
 
 **What a watcher costs the lab.** The guess was JSON. Not scanning values saved only 14% (1.01 to 0.87 cores for 5,000 watchers, one run each on a busy machine). Of the 20 µs that remain for an event, 40% are
 the reads' system calls, 20% TLS, and 10% the scheduler. A poller of the lab's own would save perhaps half, and would no longer test Fletch's client. So watchers got machines of their own instead:

@@ -46,6 +46,16 @@ class Watches(Case):
         cut_off = self.proxy(stream(state(1), ("stale", {"key": "k"}), then=heartbeats))
         self.expect([cut_off, self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)
 
+    def test_it_is_stale_while_its_heartbeats_alone_are_late(self):
+        def crawl(request):
+            request.close_connection = True
+            for age in range(9):
+                request.wfile.write(b": %d\n\n" % age)
+                time.sleep(0.5)
+            request.wfile.write(b': 60000\n\nevent: object\ndata: {"key": "k", "version": 2, "value": 2}\n\n')
+
+        self.expect([self.proxy(stream(state(1), then=crawl))], seen(1), STALE, LIVE, seen(2))
+
     @mock.patch("fletch._watch.FIRST_PATIENCE", 0.01)
     def test_it_is_stale_while_an_event_trickles_in_and_waits_for_its_end(self):
         told = threading.Event()

@@ -7,6 +7,8 @@ import { lacksToken, noToken, type Tokens } from "./token.js";
 
 /** How long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second. */
 const silenceMs = 3_000;
+/** So long without a heartbeat shows that it was not at hand, so that it is not the caller who made it late. */
+const realWaitMs = 100;
 /**
  * A watch leaves a proxy at which a key stays stale, after a patience that doubles. The holder
  * may be at fault, and all its watchers should not then go round the proxies.
@@ -68,7 +70,7 @@ export class Watch<T> {
   /** When the present stream last completed an event or a heartbeat. */
   #heardAt = -Infinity;
   #patienceMs = firstPatienceMs;
-  /** Set from an event that was seconds old when it was read, until a fresh heartbeat. */
+  /** Set from an event that was seconds old when it was read, or such a heartbeat that was waited for, until a fresh heartbeat. */
   #behind = false;
   /** When its patience with the present stream ends, if it has a reason to leave. */
   #leaveAt = Infinity;
@@ -177,11 +179,13 @@ export class Watch<T> {
     for (let chunk = await next(); chunk.value; chunk = await next()) {
       const blocks = (text + decoder.decode(chunk.value, { stream: true })).split("\n\n");
       text = blocks.pop() ?? "";
-      for (const block of blocks) yield* this.#take(block, pulse);
+      for (const block of blocks) {
+        yield* this.#take(block, pulse);
+        this.#heardAt = performance.now();
+      }
       // An event that trickles in holds up all that follows. It is read to its end, or a slow link would get none.
       if (text.startsWith("event") && pulse.old) yield* this.#setBehind(true);
       if (blocks.length === 0) continue;
-      this.#heardAt = performance.now();
       // A new stream sheds a backlog even at the same proxy.
       if (!this.#behind && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
         this.#leaveAt = Infinity;
@@ -197,7 +201,8 @@ export class Watch<T> {
   *#take(block: string, pulse: Pulse): Generator<WatchEvent<T>> {
     if (/^: \d+$/.test(block)) {
       pulse.beat(Number(block.slice(2)));
-      if (!pulse.old) yield* this.#setBehind(false);
+      const waited = performance.now() - this.#heardAt > realWaitMs; // or a slow caller would be told stale and live for ever
+      yield* this.#setBehind((this.#behind || waited) && pulse.old);
       return;
     }
     const [, type, data] = /^event: (object|stale|live)\ndata: (.*)$/s.exec(block) ?? [];

@@ -96,6 +96,10 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
     assert.deepEqual(await watch(t, 4, crawls(object(2) + ": 60000\n\n")), ["é1", "stale", "é2", "live"]);
   });
 
+  test("is stale while its heartbeats alone are late", async (t) => {
+    assert.deepEqual(await watch(t, 2, crawls(": 60000\n\n" + object(2))), ["é1", "stale"]);
+  });
+
   test("leaves a stream that stays behind", async (t) => {
     assert.deepEqual(await watch(t, 5, crawls(object(2)), sends(object(3))), ["é1", "stale", "é2", "é3", "live"]);
   });
