@@ -16,7 +16,7 @@ and that sends it on. Wants do the same. First tries go as before, and so does a
 If a voter has reported the shelf, the probes are already unanswered, and the request takes two more round trips. Otherwise the first request for such a shelf takes 2 s or more.
 The answer turns the origin's arrow, so later ones go straight.
 
-This finds the way to an object. It carries no parcel around the cut, so objects still cannot move across it, and an operation on objects that are held on both sides waits for the cut to end.
+This finds the way to an object. It carries no parcel around the cut, so objects still cannot move across it, and an operation on objects that are held on both sides waits for the cut to end ([bug 342](bug-342-an-operation-spans-a-cut.md)).
 
 **Tests.** `TestAThirdRegionIsServedAcrossACutBetweenBucketAndHolder`, `TestARetryGoesAroundACutThatNoVoterReports`. The case on real processes passes too.
 

@@ -288,3 +288,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [328](bug-328-a-third-region-is-refused-across-a-cut.md) | While two regions could not reach each other, a third was refused objects that it could reach | fixed |
 | [335](bug-335-erased-voters-revive-a-leader.md) | Voters that had erased their replicas, and were planned again, confirmed the stale reads of a frozen leader | fixed |
 | [341](bug-341-late-heartbeats-leave-a-watch-live.md) | A watch stayed live while its heartbeats fell further and further behind | fixed |
+| [342](bug-342-an-operation-spans-a-cut.md) | While two regions cannot reach each other, a third cannot run an operation on objects from both | **open** |

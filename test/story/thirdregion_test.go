@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -66,4 +67,28 @@ func TestARetryGoesAroundACutThatNoVoterReports(t *testing.T) {
 			}, settings...)
 		})
 	}
+}
+
+func TestAThirdRegionWritesObjectsFromBothSidesOfACut(t *testing.T) {
+	t.Parallel()
+	if knownbug.MayFail(t, 342, "a write to both does not succeed") {
+		return
+	}
+	s := story.Sized(t, 3, 2)
+	west, east := s.Create("osaka-2"), s.Create("tokyo-2")
+	s.Advance(2 * time.Second)
+	cutRegions(s, "osaka", "tokyo")
+	s.Advance(5 * time.Second)
+	s.Expect("seoul-1", west, "0")
+	s.Expect("seoul-1", east, "0")
+	both := s.Write(map[object.Key]string{west: "1", east: "1"})
+	var last string
+	for end := s.Now() + 30*time.Second; s.Now() < end; s.Advance(time.Second) {
+		outcome := s.Do("seoul-1", both).Outcome
+		if outcome.Status == object.Succeeded {
+			return
+		}
+		last = story.Describe(outcome)
+	}
+	t.Errorf("each object can be read, but a write to both does not succeed: %s", last)
 }
