@@ -289,3 +289,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [335](bug-335-erased-voters-revive-a-leader.md) | Voters that had erased their replicas, and were planned again, confirmed the stale reads of a frozen leader | fixed |
 | [341](bug-341-late-heartbeats-leave-a-watch-live.md) | A watch stayed live while its heartbeats fell further and further behind | fixed |
 | [342](bug-342-an-operation-spans-a-cut.md) | While two regions cannot reach each other, a third cannot run an operation on objects from both | **open** |
+| [336](bug-336-a-survivor-is-removed-during-its-recovery.md) | During a recovery, an unforced remove or a rejoin shut out the only survivor | fixed |
+| [340](bug-340-a-survivor-restarts-during-its-recovery.md) | A survivor that restarted during a recovery was given up, with all its objects | fixed |

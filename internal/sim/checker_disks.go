@@ -39,7 +39,7 @@ func newSyncs() syncs {
 func (s *syncs) planned(a *atlas.Atlas) {
 	for i := range a.Shelves {
 		id, voters := a.Shelves[i].ID, len(a.Shelves[i].Voters)
-		if voters > 0 && (s.fewest[id] == 0 || voters < s.fewest[id]) {
+		if !a.Shelves[i].Ended() && voters > 0 && (s.fewest[id] == 0 || voters < s.fewest[id]) {
 			s.fewest[id] = voters
 		}
 	}

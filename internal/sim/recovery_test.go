@@ -259,6 +259,16 @@ func (w *recoveryTrial) operate() {
 		if assume := w.mustAssumeStopped(&s); s.Stranded && (!s.Ended() || assume && !s.AssumedStopped) {
 			w.anyRunning().Command(atlas.Command{Recover: s.ID, AssumeStopped: assume}, time.Second, func(node.CommandResult) {})
 		}
+		w.giveUpDeadSurvivors(&s)
+	}
+}
+
+// giveUpDeadSurvivors removes the proxies that were destroyed after a recovery had begun to count on them.
+func (w *recoveryTrial) giveUpDeadSurvivors(s *atlas.Shelf) {
+	for _, id := range s.Voters {
+		if m := w.MachineOf(id); s.Recovering() && w.atlas.Proxy(id).State == atlas.Absent && w.nemesis.dead[m] && !m.Running() {
+			w.anyRunning().Command(atlas.Command{Remove: m.Name, Force: true}, time.Second, func(node.CommandResult) {})
+		}
 	}
 }
 

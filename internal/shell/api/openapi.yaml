@@ -458,7 +458,7 @@ paths:
         - {name: accept_data_loss, in: query, required: true, schema: {type: boolean, enum: [true]}}
         - name: assume_stopped
           in: query
-          description: Swears that the missing voters have stopped. It is needed only if no voter is left by which to fence them, or while the status has the outage second_cluster.
+          description: Swears that the missing voters have stopped. It is needed only if no voter is left by which to fence them, or while the status has the outage second_cluster. For a shelf that is being recovered already, it also gives up the survivors that are down now.
           schema: {type: boolean}
         - $ref: "#/components/parameters/Since"
       responses: *changed
