@@ -10,7 +10,7 @@ Found by: a tester of the fix of [bug 300](bug-300-a-lost-successor-takes-its-re
 The same could happen with no successor lost, if one lost shelf's survivor lacked a delete that another's had reclaimed.
 
 **Fix.** A name starts above its bucket's high water. So if any copy of the bucket does not list the name, and its high water has reached the move count of the state that was found, that state was deleted since. The name is then `lost`.
-A copy from before the name's creation never has such a high water, so it keeps nothing from being revived.
+A copy from before the name's creation never has such a high water, so it keeps nothing from being revived. That holds only for committed entries: see [bug 344](bug-344-an-uncommitted-reclaim-loses-objects.md).
 
 **Test.** `TestAStateThatALostBucketHasReclaimedIsNotRevived`.
 

@@ -12,4 +12,4 @@ Found by: a tester of the clients, by reading
 
 **Test.** `TestAKeyEndsThoughItsIssuerHasMovedItsKeys`.
 
-**Cost.** Two requests for each fetch, which fails if either does: while only the configuration is down, a withdrawn key stays valid, and the alert tells. An issuer that an earlier build registered keeps its old URL until `fletch issuer add` is run again. An earlier build cannot refresh one that this build has registered.
+**Cost.** Two requests for each fetch, which fails if either does: while only the configuration is down, a withdrawn key stays valid, and the alert tells. If the two take over 3 s together, the first token of a new key gets 401, as it did if one took so long. An issuer that an earlier build registered keeps its old URL until `fletch issuer add` is run again. An earlier build cannot refresh one that this build has registered.

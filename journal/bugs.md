@@ -291,3 +291,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [342](bug-342-an-operation-spans-a-cut.md) | While two regions cannot reach each other, a third cannot run an operation on objects from both | **open** |
 | [336](bug-336-a-survivor-is-removed-during-its-recovery.md) | During a recovery, an unforced remove or a rejoin shut out the only survivor | fixed |
 | [340](bug-340-a-survivor-restarts-during-its-recovery.md) | A survivor that restarted during a recovery was given up, with all its objects | fixed |
+| [343](bug-343-one-clock-replaces-a-live-token.md) | With one clock ahead and one voter down, a new token took the name of a live one | fixed |
+| [344](bug-344-an-uncommitted-reclaim-loses-objects.md) | A recovery took a deposed leader's uncommitted reclaims for deletes | fixed |

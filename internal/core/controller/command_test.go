@@ -13,6 +13,24 @@ const (
 	year = object.Millis(365 * 24 * 3_600_000)
 )
 
+func TestAClockThatIsAheadGivesNoLiveTokensNameAway(t *testing.T) {
+	for reached, replaced := range map[object.Millis]bool{noon: false, noon + year: true} {
+		f := newFixture()
+		f.agree(func(p *plan) {
+			p.next.Tokens = []atlas.Token{{Name: "shop", Hash: []byte("old"), Expires: noon + 1000}}
+		})
+		c := commands{env: f.env, news: f.news}
+		c.add(&wire.CommandRequest{Since: f.machine.Atlas.Version, Command: &atlas.Command{AddToken: &atlas.Token{Name: "shop", Hash: []byte("new")}}})
+		f.agree(func(p *plan) {
+			p.wall, p.reached = noon+year, reached
+			c.carryOutNew(p)
+		})
+		if hash := string(f.machine.Atlas.Tokens[0].Hash); (hash == "new") != replaced {
+			t.Errorf("once the time has surely reached %d, the name is the %s token's", reached, hash)
+		}
+	}
+}
+
 // order plans one harmless command while the time seems to be wall, and returns it.
 func (f *fixture) order(date, wall object.Millis) *command {
 	c, version := commands{env: f.env, news: f.news}, f.machine.Atlas.Version

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -37,6 +38,41 @@ func TestAFrozenReplicaTellsOfItsWholeLogAndItsOutbox(t *testing.T) {
 	}
 	if !applied.Empty() {
 		t.Error("the applied state has changed")
+	}
+}
+
+// The survivor is a deposed leader. Its successor never had the last entries, and the key lives on.
+func TestOnlyAReclaimThatWasAppliedShowsADelete(t *testing.T) {
+	other := object.Key("0@west")
+	for n := 1; other.Bucket() != key.Bucket(); n++ {
+		other = object.Key(fmt.Sprint(n, "@west"))
+	}
+	allocate := func(k object.Key) []byte { return entry(shelf.Change{Allocate: k}) }
+	reclaim := func(k object.Key) []byte { return entry(shelf.Change{Reclaim: k}) }
+	for name, c := range map[string]struct {
+		applied, unapplied [][]byte
+		deleted            bool
+	}{
+		"another name raised the high water": {unapplied: tail{allocate(other), reclaim(other)}},
+		"the name itself was reclaimed":      {applied: tail{allocate(key), allocate(other), reclaim(other)}, unapplied: tail{reclaim(key)}},
+		"its reclaim was applied":            {applied: tail{allocate(key), reclaim(key)}, unapplied: tail{allocate(other)}, deleted: true},
+	} {
+		state := shelf.New(1)
+		for _, data := range append(tail{entry(shelf.Change{CreateBuckets: new("west")})}, c.applied...) {
+			if err := state.Replay(data); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var got inventory
+		if _, err := got.UnmarshalMsg(Freeze(tail(c.unapplied), state).answer.data); err != nil {
+			t.Fatal(err)
+		}
+		known := newEvidence()
+		known.addRemains(&got.Remains)
+		known.work.run()
+		if deleted := known.reclaimed(&object.Object{Key: key, Moves: 1}); deleted != c.deleted {
+			t.Errorf("%s: deleted is %t", name, deleted)
+		}
 	}
 }
 
