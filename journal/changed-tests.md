@@ -310,3 +310,9 @@ By somebody who wrote none of it, by reading alone.
 | `TestRegisteringAnIssuer` | As strict: the list must show the URL of the configuration, where it showed that of the keys. The key must still be found, and the limits are the same |
 | The comment of `Watch` in Go | **A weaker promise:** late heartbeats alone do not make keys stale. The code is the same |
 | `docs/recovery.md`, `rebuilt_buckets` | **A weaker promise:** the operator must also look for objects that had moved to the lost shelf |
+
+## The simulator and a recovery's survivors
+| Test | Change |
+|---|---|
+| The operator of the recovery trials | It removes, by force, a survivor that was destroyed after the recovery began. The recovery no longer gives one up by itself ([bug 340](bug-340-a-survivor-restarts-during-its-recovery.md)). Faults, seeds and limits are the same |
+| The checker of disks | It no longer takes a shelf's fewest voters from the plan of an ended shelf, whose voters are now its survivors. That would have asked for fewer disks |

@@ -106,6 +106,20 @@ func TestAReportWarnsThatInheritedObjectsMayBeInNoList(t *testing.T) {
 	}
 }
 
+func TestARefusedRecoverySaysWhichShelvesItHasGivenUp(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/shelves/8/recover" {
+			w.WriteHeader(http.StatusBadRequest)
+			_, _ = w.Write([]byte(`{"outcome":"refused","code":"invalid","detail":"shelf 8 cannot be fenced"}`))
+			return
+		}
+		_ = json.NewEncoder(w).Encode(client.Status{Complete: true, Shelves: []client.ShelfStatus{{ID: 7, Stranded: true}, {ID: 8, Stranded: true}}})
+	}))
+	defer server.Close()
+	t.Setenv("FLETCH_TOKEN", "t")
+	expectRun(t, "", []string{"recover", "7", "8", "--accept-data-loss", "--url", server.URL}, 1, "cannot be fenced", "shelves [7] have been given up")
+}
+
 func TestRecoveryTakesAnExplicitWord(t *testing.T) {
 	changes := strandedCluster(t)
 	expectRun(t, "", []string{"status"}, 1, "Shelf 7 in osaka is STRANDED", "a (up), b (absent), c (removed)", "fletch recover 7")
