@@ -12,6 +12,6 @@ Found by: a tester of the clients
 
 **Test.** `TestLateHeartbeatsMakeAWatchStaleUnlessItsCallerHeldThemUp` in `client/watch_test.go`, `test_it_is_stale_while_its_heartbeats_alone_are_late` in Python, and "is stale while its heartbeats alone are late" in TypeScript.
 
-**Cost.** A quiet watch that stays behind now starts a new stream, as a busy one did.
+**Cost.** A quiet watch that stays behind now starts a new stream, as a busy one did. Behind a link that is about 3 s late, a quiet watch may say `stale` and `live` in turn. Behind one that stays later, it gives up a stream that still brought states. A client whose clock runs over 0.1% fast is now and then stale for some seconds.
 
 **Failed attempt.** The comment of the Go client's `Watch` was weakened to match. It is restored.
