@@ -294,3 +294,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [343](bug-343-one-clock-replaces-a-live-token.md) | With one clock ahead and one voter down, a new token took the name of a live one | fixed |
 | [344](bug-344-an-uncommitted-reclaim-loses-objects.md) | A recovery took a deposed leader's uncommitted reclaims for deletes | fixed |
 | [346](bug-346-a-refused-recovery-hides-its-first-shelves.md) | A recovery that was refused for one shelf did not say that it had given up others | fixed |
+| [345](bug-345-a-retirement-waits-for-a-recovery.md) | After clocks that were minutes ahead, a shelf stays retiring for as long as a recovery waits | **open** |
