@@ -295,3 +295,5 @@ and the README describes [those that are open](../README.md#known-issues).
 | [344](bug-344-an-uncommitted-reclaim-loses-objects.md) | A recovery took a deposed leader's uncommitted reclaims for deletes | fixed |
 | [346](bug-346-a-refused-recovery-hides-its-first-shelves.md) | A recovery that was refused for one shelf did not say that it had given up others | fixed |
 | [345](bug-345-a-retirement-waits-for-a-recovery.md) | After clocks that were minutes ahead, a shelf stays retiring for as long as a recovery waits | **open** |
+| [347](bug-347-a-word-for-one-shelf-drops-anothers-survivor.md) | `--assume-stopped` for one shelf gave up the survivor of another | fixed |
+| [348](bug-348-a-voter-that-returns-late-is-dropped.md) | A voter that came up just after a recovery began was not awaited | fixed |

@@ -312,6 +312,8 @@ By somebody who wrote none of it, by reading alone.
 | `docs/recovery.md`, `rebuilt_buckets` | **A weaker promise:** the operator must also look for objects that had moved to the lost shelf |
 
 ## The simulator and a recovery's survivors
+Somebody who did not write these two changes, or that of `TestRegisteringAnIssuer`, has read each and found it as strict.
+
 | Test | Change |
 |---|---|
 | The operator of the recovery trials | It removes, by force, a survivor that was destroyed after the recovery began. The recovery no longer gives one up by itself ([bug 340](bug-340-a-survivor-restarts-during-its-recovery.md)). Faults, seeds and limits are the same |

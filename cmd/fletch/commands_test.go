@@ -120,6 +120,22 @@ func TestARefusedRecoverySaysWhichShelvesItHasGivenUp(t *testing.T) {
 	expectRun(t, "", []string{"recover", "7", "8", "--accept-data-loss", "--url", server.URL}, 1, "cannot be fenced", "shelves [7] have been given up")
 }
 
+func TestAWordForOneShelfGivesUpNoSurvivorOfAnother(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/shelves/7/recover":
+			t.Errorf("shelf 7 is being recovered already, and gets %s", r.URL)
+		case "/v1/status":
+			_ = json.NewEncoder(w).Encode(client.Status{Complete: true, Shelves: []client.ShelfStatus{{ID: 8, Stranded: true}}})
+		default:
+			_ = json.NewEncoder(w).Encode(client.Recovery{Done: true, Successor: 9})
+		}
+	}))
+	defer server.Close()
+	t.Setenv("FLETCH_TOKEN", "t")
+	expectRun(t, "", []string{"recover", "7", "8", "--accept-data-loss", "--assume-stopped", "--url", server.URL}, 0)
+}
+
 func TestRecoveryTakesAnExplicitWord(t *testing.T) {
 	changes := strandedCluster(t)
 	expectRun(t, "", []string{"status"}, 1, "Shelf 7 in osaka is STRANDED", "a (up), b (absent), c (removed)", "fletch recover 7")

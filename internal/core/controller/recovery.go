@@ -32,6 +32,9 @@ func (p recoveryPlanner) recover() {
 		p.dropOldKeys(s)
 		if s.Recovering() {
 			lost = append(lost, s.ID)
+			if p.next.NoteReturns(s) {
+				p.rearranged = true
+			}
 		}
 	}
 	if len(lost) == 0 {

@@ -86,6 +86,18 @@ func TestARecoveryWaitsForASurvivorThatRestarts(t *testing.T) {
 	})
 }
 
+func TestAVoterThatReturnsDuringARecoveryIsASurvivor(t *testing.T) {
+	s := newCrashedSurvivor(t, 1, false)
+	late := s.MachineOf(s.Atlas().Shelf(s.lost).Former[0])
+	late.Restart()
+	s.Advance(10 * time.Second)
+	late.Crash()
+	s.Advance(time.Minute)
+	if a := s.Atlas(); !a.Shelf(s.lost).Recovering() || !a.Awaits(a.Shelf(s.lost), late.ID()) {
+		t.Errorf("%s is not awaited: %+v", late.Name, a.Shelf(s.lost))
+	}
+}
+
 func TestTheOperatorCanGiveUpASurvivorThatHasDied(t *testing.T) {
 	t.Run("by assuming again that the missing voters have stopped", func(t *testing.T) {
 		s := newCrashedSurvivor(t, 1, true)
