@@ -297,3 +297,4 @@ and the README describes [those that are open](../README.md#known-issues).
 | [345](bug-345-a-retirement-waits-for-a-recovery.md) | After clocks that were minutes ahead, a shelf stays retiring for as long as a recovery waits | **open** |
 | [347](bug-347-a-word-for-one-shelf-drops-anothers-survivor.md) | `--assume-stopped` for one shelf gave up the survivor of another | fixed |
 | [348](bug-348-a-voter-that-returns-late-is-dropped.md) | A voter that came up just after a recovery began was not awaited | fixed |
+| [349](bug-349-a-hint-gives-up-another-survivor.md) | The advice for an unfenced shelf gave up the survivor of another | fixed |

@@ -136,6 +136,12 @@ func TestAWordForOneShelfGivesUpNoSurvivorOfAnother(t *testing.T) {
 	expectRun(t, "", []string{"recover", "7", "8", "--accept-data-loss", "--assume-stopped", "--url", server.URL}, 0)
 }
 
+func TestTheAdviceToAssumeAStopNamesOnlyTheUnfencedShelves(t *testing.T) {
+	if said := unfencedError([]uint32{7, 9}).Error(); !strings.Contains(said, "`fletch recover 7 9 --assume-stopped`") {
+		t.Error(said)
+	}
+}
+
 func TestRecoveryTakesAnExplicitWord(t *testing.T) {
 	changes := strandedCluster(t)
 	expectRun(t, "", []string{"status"}, 1, "Shelf 7 in osaka is STRANDED", "a (up), b (absent), c (removed)", "fletch recover 7")
