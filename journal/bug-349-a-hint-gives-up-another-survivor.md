@@ -12,4 +12,4 @@ Found by: a tester of the fix of [bug 347](bug-347-a-word-for-one-shelf-drops-an
 
 **Test.** `TestTheAdviceToAssumeAStopNamesOnlyTheUnfencedShelves`.
 
-**Cost.** None.
+**Cost.** If the dead proxy is a survivor of another shelf too, the recovery still waits for it, and says to `remove --force` it.

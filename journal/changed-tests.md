@@ -318,3 +318,6 @@ Somebody who did not write these two changes, or that of `TestRegisteringAnIssue
 |---|---|
 | The operator of the recovery trials | It removes, by force, a survivor that was destroyed after the recovery began. The recovery no longer gives one up by itself ([bug 340](bug-340-a-survivor-restarts-during-its-recovery.md)). Faults, seeds and limits are the same |
 | The checker of disks | It no longer takes a shelf's fewest voters from the plan of an ended shelf, whose voters are now its survivors. That would have asked for fewer disks |
+
+The wait for survivors also hid the breakage "a shelf is recovered without a frozen voter or the operator's word" from `TestRecoveryWaitsForAVoterThatItCanFreeze`. That test is unchanged.
+The breakage now names a new one, `TestAShelfWhoseLastSurvivorIsRemovedStaysUnfenced`, in which only the fence holds the recovery back.

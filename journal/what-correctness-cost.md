@@ -61,3 +61,14 @@ But the new build has less room at this rate: in the median it wrote 30% less du
 | Writes a second in the surge, against those at 7,000 operations a second | 0.61, 1.14, 1.27, 1.23 times | 0.94, 0.91, 0.76, 0.51 |
 | Slowest 1% of checkouts from 10 to 30 s after it, against before | **5.7**, 1.0, 1.1, 0.9 times | 2.9, 2.1, 4.6, 3.7 |
 | The same at the end | 1.0, 0.9, 0.9, 1.0 times | 0.9, 0.7, 0.9, 0.7 |
+
+## The last fixes
+The peak at the top of this page, on 40 proxies: 159bb1a against e6113fe, which has the fixes up to bug 349. Each ran three times, in turn, on a machine whose host took 2 to 8% of its time.
+Every history was right. No cost shows. The new build's runs were a little less disturbed, so its lead is no gain.
+
+| | 159bb1a | e6113fe |
+|---|---|---|
+| Read in the object's region, median | 32.5 ms (30.4 to 33.8) | 28.7 (27.9 to 29.1) |
+| All checkouts, median | 34.2 ms (31.9 to 36.1) | 30.0 (29.1 to 30.2) |
+| All checkouts, slowest 1% | 204 ms (198 to 210) | 196 (191 to 196) |
+| CPU an operation | 1,130 µs (1,111 to 1,131) | 1,076 (1,054 to 1,098) |

@@ -98,6 +98,19 @@ func TestAVoterThatReturnsDuringARecoveryIsASurvivor(t *testing.T) {
 	}
 }
 
+// A removal ends the wait for a survivor's log, but is no word that the shelf has stopped.
+func TestAShelfWhoseLastSurvivorIsRemovedStaysUnfenced(t *testing.T) {
+	s := newCrashedSurvivor(t, 1, false)
+	s.Command("frankfurt-1", atlas.Command{Remove: s.survivor.Name, Force: true})
+	s.Advance(time.Minute)
+	successor := s.Atlas().Shelf(s.Atlas().Shelf(s.lost).Successor)
+	if successor.WaitingOn == nil || !slices.Contains(successor.WaitingOn.Unfenced, s.lost) {
+		t.Fatalf("the successor waits on %+v", successor.WaitingOn)
+	}
+	s.recoverAll(true)
+	s.mustEndWith(0)
+}
+
 func TestTheOperatorCanGiveUpASurvivorThatHasDied(t *testing.T) {
 	t.Run("by assuming again that the missing voters have stopped", func(t *testing.T) {
 		s := newCrashedSurvivor(t, 1, true)
