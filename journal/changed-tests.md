@@ -321,3 +321,6 @@ Somebody who did not write these two changes, or that of `TestRegisteringAnIssue
 
 The wait for survivors also hid the breakage "a shelf is recovered without a frozen voter or the operator's word" from `TestRecoveryWaitsForAVoterThatItCanFreeze`. That test is unchanged.
 The breakage now names a new one, `TestAShelfWhoseLastSurvivorIsRemovedStaysUnfenced`, in which only the fence holds the recovery back.
+
+## The two rounds of `time-waiters`
+With callers that stay for 25 s, the scenario's calls did not wait through both rounds, so it gave no verdict. Each round is now a scenario with its own cluster, and with the same timings and demands.

@@ -61,7 +61,12 @@ func frozenRegion(r *Run) {
 
 // timeWaiters is bug 257. As in clockStep no shelf can tell the time, and clients keep calling for it.
 // Writes without a ctx need the same objects elsewhere. In the control no clock steps.
-func timeWaiters(r *Run) {
+func timeWaiters(r *Run) { waitForTheTime(r, true) }
+
+// timeWaitersApart is the same with callers at each object, who keep it where it is. It has its own cluster, since the calls do not wait for ever.
+func timeWaitersApart(r *Run) { waitForTheTime(r, false) }
+
+func waitForTheTime(r *Run, together bool) {
 	c := r.start(withClocks(5, 1))
 	c.deploy("time", nowSource)
 	const key = "time@osaka"
@@ -78,12 +83,11 @@ func timeWaiters(r *Run) {
 		voters[0].SetClock(10 * time.Second)
 	}
 	r.sleep(3 * time.Second)
-	// First each object has callers of its own, who keep it where it is. Then all calls need all objects.
 	c.writeBesideWaiters(voters[:3], keys[1:], func(client int) rig.Reply {
+		if together {
+			return call(voters[0], "time.now", load.JSON(map[string][]string{"write": keys[1:], "read": keys[:1]}), withID(load.NewID()))
+		}
 		return call(voters[1+client%2], "time.now", load.JSON(map[string][]string{"write": {keys[1+client%2]}}), withID(load.NewID()))
-	})
-	c.writeBesideWaiters(voters[:3], keys[1:], func(int) rig.Reply {
-		return call(voters[0], "time.now", load.JSON(map[string][]string{"write": keys[1:], "read": keys[:1]}), withID(load.NewID()))
 	})
 }
 
