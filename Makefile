@@ -42,8 +42,9 @@ RACES := $(addprefix race-,$(MODULES))
 race: race-modules race-stories
 race-modules: $(RACES)
 
+# The timeout only ends a hang. The simulator's package has taken 20 minutes on a busy machine.
 $(RACES): race-%:
-	go test -C $* -race -timeout 20m $$(go list -C $* ./... | grep -v /test/story$$)
+	go test -C $* -race -timeout 40m $$(go list -C $* ./... | grep -v /test/story$$)
 
 # The race detector makes the stories many times slower. Fixed parts would be uneven, so each story has its own process and its own time.
 race-stories:

@@ -324,3 +324,7 @@ The breakage now names a new one, `TestAShelfWhoseLastSurvivorIsRemovedStaysUnfe
 
 ## The two rounds of `time-waiters`
 With callers that stay for 25 s, the scenario's calls did not wait through both rounds, so it gave no verdict. Each round is now a scenario with its own cluster, and with the same timings and demands.
+
+## The race detector's timeout
+On a busy machine `internal/sim` passed under the race detector in 1,197 s, where `go test` allowed a package 1,200. That allowance is now 40 minutes. No test's own limits change: the simulator's are in simulated time.
+The pinned seed of bug 313 is left out of race builds, like that of bug 345. `make test-all` runs both.

@@ -14,7 +14,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 var (
@@ -66,25 +65,6 @@ func TestRecoveryUnderLoadWithLowThresholds(t *testing.T) {
 	w := newRecoveryTrial(6, destroyed, true)
 	if err := w.guarded(w.play); err != nil || w.atlas.RecoveryEpoch() == 0 {
 		t.Fatalf("%d shelves were lost; error: %v", w.atlas.RecoveryEpoch(), err)
-	}
-}
-
-// TestRecoveryAfterClocksThatWereAheadEndsInTime is a seed of TestRecoveryUnderLoad in which all clocks were
-// 68 s ahead. Any change to the core may make the seed play otherwise, and so pass.
-func TestRecoveryAfterClocksThatWereAheadEndsInTime(t *testing.T) {
-	if testing.Short() {
-		t.Skip("make test-all runs this")
-	}
-	t.Parallel()
-	if knownbug.MayFail(t, 313, "it waits for its horizon: not settled after 1m30s") {
-		return
-	}
-	w := newRecoveryTrial(31492013, destroyed, false)
-	err := w.guarded(w.play)
-	if err != nil && w.checker.horizon > w.Wall() {
-		t.Fatalf("it waits for its horizon: %v", err)
-	} else if err != nil {
-		t.Fatal(err)
 	}
 }
 

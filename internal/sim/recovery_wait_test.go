@@ -8,6 +8,25 @@ import (
 	"github.com/halden-market/fletch/internal/knownbug"
 )
 
+// TestRecoveryAfterClocksThatWereAheadEndsInTime is a seed of TestRecoveryUnderLoad in which all clocks were
+// 68 s ahead. Any change to the core may make the seed play otherwise, and so pass.
+func TestRecoveryAfterClocksThatWereAheadEndsInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	t.Parallel()
+	if knownbug.MayFail(t, 313, "it waits for its horizon: not settled after 1m30s") {
+		return
+	}
+	w := newRecoveryTrial(31492013, destroyed, false)
+	err := w.guarded(w.play)
+	if err != nil && w.checker.horizon > w.Wall() {
+		t.Fatalf("it waits for its horizon: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // TestRecoveryAfterClocksThatWereMinutesAheadSettles is a seed of TestRecoveryUnderLoad in which clocks were
 // 388 s ahead. Any change to the core may make it another seed in effect, so the mark takes any failure of it.
 func TestRecoveryAfterClocksThatWereMinutesAheadSettles(t *testing.T) {
