@@ -323,7 +323,8 @@ The wait for survivors also hid the breakage "a shelf is recovered without a fro
 The breakage now names a new one, `TestAShelfWhoseLastSurvivorIsRemovedStaysUnfenced`, in which only the fence holds the recovery back.
 
 ## The two rounds of `time-waiters`
-With callers that stay for 25 s, the scenario's calls did not wait through both rounds, so it gave no verdict. Each round is now a scenario with its own cluster, and with the same timings and demands.
+With callers that stay for 25 s, the scenario's calls did not wait through both rounds, so it gave no verdict. Each round is now a scenario with its own cluster, and with the same demands.
+Somebody who did not write it found it at least as strict as at 2780331, and likewise the breakage of the fence. One timing differs from then: the callers begin 3 s after the clock has stepped, and not at once.
 
 ## The race detector's timeout
 On a busy machine `internal/sim` passed under the race detector in 1,197 s, where `go test` allowed a package 1,200. That allowance is now 40 minutes. No test's own limits change: the simulator's are in simulated time.
