@@ -203,9 +203,19 @@ rotation:
 upgrade:
 	go test -C test -count 1 -timeout 30m -v ./e2e -run '^TestUpgrade' -upgrade $(if $(FROM),-upgrade-from $(abspath $(FROM)))
 
-# Breaks each rule of the design in turn, and demands that a test notices. See docs/rules.md.
+# Breaks each rule of the design in turn, and demands that a test notices. See test/mutation/README.md.
 mutation:
 	go run -C test ./mutation
+
+# Two lists, in Markdown. Nearly every change would touch them, so they are not committed.
+.PHONY: rules bugs
+rules:
+	@go run -C test ./mutation -list
+
+bugs:
+	@printf '| Bug | What happened | State |\n|---|---|---|\n'
+	@awk 'FNR == 1 { number = $$3 + 0; sub(/^[^:]*: /, ""); title = $$0 } \
+		/^State: / { printf "| [%d](%s) | %s | %s |\n", number, FILENAME, title, $$2 }' journal/bug-*.md | sort -t '[' -k 2n
 
 clean:
 	rm -rf bin out

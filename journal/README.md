@@ -9,7 +9,10 @@ A file tells what was known when it was written, and points forward where later 
 [docs/performance.md](../docs/performance.md) instead. "The design" is the plan from which the project began;
 [the guarantees](../docs/guarantees.md#where-the-code-departs-from-its-first-design) list where the code departs from it.
 
-The bugs that have been found since 52a7f88 have [a file each](bugs.md). [what-correctness-cost](what-correctness-cost.md) measures their fixes together. The tests that their fixes changed [have been checked](changed-tests.md).
+## Bugs
+Each bug that has been found since 52a7f88 has a file here, `bug-NN-name.md`, and `make bugs` lists them with their states. A review of 52a7f88 found those up to 85.
+Testers and the fixing found those from 100 on. [docs/bugs.md](../docs/bugs.md) has the earlier ones, and the README describes [those that are open](../README.md#known-issues).
+[what-correctness-cost](what-correctness-cost.md) measures their fixes together. The tests that their fixes changed [have been checked](changed-tests.md).
 
 ## Where it began, and where it stands
 | | |

@@ -16,7 +16,7 @@ that passed for the wrong reason:
   the same stalled giver. It took two more tries to remove every other obstacle.
 
 A third was "caught" only because the broken group elected another first leader during set-up. That is why the command
-prints what each test said. [docs/rules.md](../docs/rules.md) lists today's breakages.
+prints what each test said. `make rules` lists today's breakages.
 
 **Unsure words.** A model suggested that two old disks in turn could revive a paused leader. The code is a little harder
 to fool: a leader that has just heard of a restart wants all five voters, so the story needs three old disks in turn.

@@ -1,6 +1,6 @@
 # What correctness cost
 
-The published figures are from before [the fixes of the bugs since 52a7f88](bugs.md). This is that commit against 5d33ad2, which has nearly all of the fixes.
+The published figures are from before [the fixes of the bugs since 52a7f88](README.md#bugs). This is that commit against 5d33ad2, which has nearly all of the fixes.
 
 `fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.1 --seconds 0.4 --tls`: 40 real proxies and the load on one otherwise idle machine of 32 cores,
 with emulated delays, at 15,000 operations a second. Each ran three times, in turn. The figures are the last phase's: the median run, and the range. Every history was right, and nothing was refused.

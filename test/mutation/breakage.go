@@ -1,18 +1,22 @@
 package main
 
 import (
-	_ "embed"
+	"embed"
 	"fmt"
+	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
-//go:embed breakages.txt
-var catalogue string
+//go:embed breakages/*.txt
+var catalogue embed.FS
 
 // breakage is one way to break a rule, and the test that must notice.
 type breakage struct {
+	listedIn   string // its file in the catalogue
 	rule, what string
 	pkg, test  string
 	edits      []edit
@@ -20,7 +24,28 @@ type breakage struct {
 
 type edit struct{ file, old, new string }
 
-func parse(text string) (breakages []breakage, err error) {
+// load reads the whole catalogue. A rule may have breakages in several files, so they are sorted by rule.
+func load() (breakages []breakage, err error) {
+	names, err := fs.Glob(catalogue, "breakages/*.txt")
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		text, err := catalogue.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		listed, err := parse(name, string(text))
+		if err != nil {
+			return nil, err
+		}
+		breakages = append(breakages, listed...)
+	}
+	slices.SortStableFunc(breakages, func(a, b breakage) int { return strings.Compare(a.rule, b.rule) })
+	return breakages, nil
+}
+
+func parse(name, text string) (breakages []breakage, err error) {
 	var rule, file string
 	b := &breakage{}
 	for i, line := range strings.Split(text, "\n") {
@@ -28,8 +53,8 @@ func parse(text string) (breakages []breakage, err error) {
 		case word == "" || word == "#":
 		case word == "rule":
 			rule = rest
-		case word == "break":
-			breakages = append(breakages, breakage{rule: rule, what: rest})
+		case word == "break" && rule != "":
+			breakages = append(breakages, breakage{listedIn: name, rule: rule, what: rest})
 			b = &breakages[len(breakages)-1]
 		case word == "test":
 			b.pkg, b.test, _ = strings.Cut(rest, " ")
@@ -40,7 +65,7 @@ func parse(text string) (breakages []breakage, err error) {
 		case word == "+" && len(b.edits) > 0:
 			b.edits[len(b.edits)-1].new = rest
 		default:
-			return nil, fmt.Errorf("breakages.txt:%d: cannot read %q", i+1, line)
+			return nil, fmt.Errorf("%s:%d: cannot read %q", name, i+1, line)
 		}
 	}
 	return breakages, nil
@@ -58,20 +83,23 @@ func (b breakage) apply(root string) (map[string]string, error) {
 			sources[e.file] = string(source)
 		}
 		if n := strings.Count(sources[e.file], e.old); n != 1 {
-			return nil, fmt.Errorf("%s has `%s` %d times: bring test/mutation/breakages.txt up to date", e.file, e.old, n)
+			return nil, fmt.Errorf("%s has `%s` %d times: bring test/mutation/%s up to date", e.file, e.old, n, b.listedIn)
 		}
 		sources[e.file] = strings.Replace(sources[e.file], e.old, e.new, 1)
 	}
 	return sources, nil
 }
 
-const (
-	document = "docs/rules.md"
-	marker   = "<!-- The rest is written by `go run -C test ./mutation -table`. -->\n"
-)
+// home is the file in which a breakage belongs: that of the first package that it edits.
+func (b breakage) home() string {
+	pkg := strings.TrimPrefix(path.Dir(b.edits[0].file), "internal/")
+	return "breakages/" + strings.ReplaceAll(pkg, "/", "-") + ".txt"
+}
 
+// table lists the rules in Markdown, each with its breakages and their tests.
 func table(breakages []breakage) string {
 	var text strings.Builder
+	text.WriteString("# The rules, and the tests that guard them\n")
 	for i, b := range breakages {
 		if i == 0 || b.rule != breakages[i-1].rule {
 			fmt.Fprintf(&text, "\n## %s\n| Broken so that | Caught by | In |\n|---|---|---|\n", b.rule)
@@ -79,13 +107,4 @@ func table(breakages []breakage) string {
 		fmt.Fprintf(&text, "| %s | `%s` | %s |\n", b.what, b.test, b.pkg)
 	}
 	return text.String()
-}
-
-func updateDocument(breakages []breakage) error {
-	text, err := os.ReadFile(document)
-	if err != nil {
-		return err
-	}
-	preface, _, _ := strings.Cut(string(text), marker)
-	return os.WriteFile(document, []byte(preface+marker+table(breakages)), 0o644)
 }

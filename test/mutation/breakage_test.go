@@ -11,7 +11,7 @@ import (
 const root = "../.."
 
 func TestEveryBreakageStillApplies(t *testing.T) {
-	breakages, err := parse(catalogue)
+	breakages, err := load()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +28,16 @@ func TestEveryBreakageStillApplies(t *testing.T) {
 			t.Errorf("%q: %s has no test %q", b.what, b.pkg, function)
 		}
 	}
-	if text, _ := os.ReadFile(filepath.Join(root, document)); !strings.HasSuffix(string(text), marker+table(breakages)) {
-		t.Errorf("%s is out of date: run `go run -C test ./mutation -table`", document)
+}
+
+func TestEveryBreakageIsInTheFileOfItsPackage(t *testing.T) {
+	breakages, err := load()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range breakages {
+		if len(b.edits) > 0 && b.listedIn != b.home() {
+			t.Errorf("%q is in %s, and belongs in %s", b.what, b.listedIn, b.home())
+		}
 	}
 }

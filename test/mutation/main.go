@@ -1,11 +1,11 @@
 // Mutation proves that the tests can fail. It breaks each rule of the design in
-// turn, as breakages.txt says, and demands that the test named there notices.
+// turn, as the files in breakages say, and demands that the test named there notices.
 // The broken source exists only in an overlay for `go test`, so none of it can
 // reach a build of the product.
 //
 // Run it from the repository's root:
 //
-//	go run -C test ./mutation [-only TEXT] [-jobs N] [-table]
+//	go run -C test ./mutation [-only TEXT] [-jobs N] [-list]
 package main
 
 import (
@@ -24,20 +24,21 @@ import (
 )
 
 func main() {
-	only := flag.String("only", "", "try only the breakages whose rule, description or test has this text")
-	table := flag.Bool("table", false, "update the table in "+document+", and try nothing")
+	only := flag.String("only", "", "try only the breakages whose rule, description, test or file in the catalogue has this text")
+	list := flag.Bool("list", false, "print the rules and their breakages in Markdown, and try nothing")
 	jobs := flag.Int("jobs", max(1, runtime.GOMAXPROCS(0)/2), "how many breakages to try at once")
 	flag.Parse()
-	breakages, err := parse(catalogue)
+	breakages, err := load()
 	if err == nil {
 		err = os.Chdir("..") // from this module to the repository's root
 	}
+	breakages = slices.DeleteFunc(breakages, func(b breakage) bool { return !strings.Contains(b.rule+b.what+b.test+b.listedIn, *only) })
 	switch {
 	case err != nil:
-	case *table:
-		err = updateDocument(breakages)
+	case *list:
+		fmt.Print(table(breakages))
 	default:
-		err = tryAll(slices.DeleteFunc(breakages, func(b breakage) bool { return !strings.Contains(b.rule+b.what+b.test, *only) }), max(1, *jobs))
+		err = tryAll(breakages, max(1, *jobs))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "mutation:", err)
