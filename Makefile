@@ -163,9 +163,10 @@ figures: build
 generate:
 	go generate ./...
 
-# Rewrites the golden files that no longer match, unless their version has been released.
+# Rewrites the golden files that no longer match, unless their version has been released. Then names the draft after them.
 golden:
 	FLETCH_REWRITE_GOLDEN=1 go test -count 1 -run '^TestGolden' $$(find ./internal -name golden_test.go | xargs -n 1 dirname)
+	FLETCH_REWRITE_GOLDEN=1 go test -count 1 -run '^TestTheDraft' ./internal/golden
 
 # Fails if generating changes any file.
 generated:

@@ -5,7 +5,9 @@
 package golden
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,31 +59,44 @@ func lacking(mark string, lines, others []string) (list string) {
 	return list
 }
 
-// Sample is for files that are not the same each time that they are made. It checks that
-// this build reads a copy of the folder that was made at each version.
+// Sample is for files that are not the same each time that they are made. It checks that this build
+// reads a copy of the folder that was kept at each release, and a folder that it makes itself.
+// None is kept of a draft, which no other build reads.
 func Sample(t *testing.T, name string, create func(dir string), read func(dir string) error) {
 	t.Helper()
-	for v := format.Version(1); v <= format.Newest; v++ {
+	Kept(t, name, create, read)
+	if format.Draft() != "" && !rewriting() {
+		dir := t.TempDir()
+		create(dir)
+		if err := guarded(func() error { return read(dir) }); err != nil {
+			t.Errorf("this build cannot read its own %s: %v", name, err)
+		}
+	}
+}
+
+// Kept is Sample for the released versions alone. `make golden` makes the folder of a version that has just been released.
+func Kept(t *testing.T, name string, create func(dir string), read func(dir string) error) {
+	t.Helper()
+	for v := format.Version(1); v <= format.Released; v++ {
 		path := pathOf(t, v, name)
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && v == format.Newest && rewriting() {
+			made := t.TempDir()
+			create(made)
+			if err := os.CopyFS(path, os.DirFS(made)); err != nil {
+				t.Fatal(err)
+			}
+		}
 		settle(t, v, path, func() error {
 			dir := filepath.Join(t.TempDir(), name)
 			if err := os.CopyFS(dir, os.DirFS(path)); err != nil {
 				return err
 			}
 			return guarded(func() error { return read(dir) })
-		}, func() error {
-			if v != format.Newest {
-				return fmt.Errorf("only a build whose newest version is %d can make it", v)
-			}
-			dir := t.TempDir()
-			create(dir)
-			if err := os.RemoveAll(path); err != nil {
-				return err
-			}
-			return os.CopyFS(path, os.DirFS(dir))
-		})
+		}, nil)
 	}
 }
+
+func rewriting() bool { return os.Getenv("FLETCH_REWRITE_GOLDEN") != "" }
 
 func guarded(do func() error) (err error) {
 	defer func() {
@@ -96,7 +111,7 @@ func guarded(do func() error) (err error) {
 func settle(t *testing.T, v format.Version, path string, check, rewrite func() error) {
 	t.Helper()
 	err := check()
-	if err != nil && v > format.Released && os.Getenv("FLETCH_REWRITE_GOLDEN") != "" {
+	if err != nil && v > format.Released && rewriting() {
 		if err = os.MkdirAll(filepath.Dir(path), 0o755); err == nil {
 			err = rewrite()
 		}

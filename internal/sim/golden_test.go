@@ -27,7 +27,7 @@ import (
 // Replicas of different builds apply the same log. So every build must make the same
 // states of the logs that earlier builds have recorded, byte for byte.
 func TestGoldenLogsGiveTheSameStates(t *testing.T) {
-	golden.Sample(t, "logs", func(dir string) { recordLogs(t, dir) }, func(dir string) error {
+	golden.Kept(t, "logs", func(dir string) { recordLogs(t, dir) }, func(dir string) error {
 		files, err := os.ReadDir(dir)
 		if err != nil || len(files) == 0 {
 			return fmt.Errorf("there are no logs (%v)", err)

@@ -28,13 +28,13 @@ const (
 	// Oldest is the lowest version that this build can keep to. It reads the data of all earlier ones.
 	Oldest Version = 1
 	// Newest is the highest that it can read. A new cluster starts there.
-	Newest Version = 1
-	// Released is the highest that has been in a release, or 0. Formats up to it never change again.
-	Released Version = 0
+	Newest Version = 2
+	// Released is the highest that has been in a release. Formats up to it never change again.
+	Released Version = 1
 )
 
-// Layout tells apart builds from before the first release, whose formats differ at the same version.
-// It is in the handshake and the data folder. It rises whenever a golden file changes, until Released is 1.
+// Layout tells releases from the builds before the first one. It is in the handshake and the data
+// folder, and never changes: a build with another would refuse the peers and folders of every release.
 const Layout = "4"
 
 // Range is the versions at which a build can run. Its encoding never changes.

@@ -100,7 +100,7 @@ func (i *Identity) PeerConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		Certificates:       []tls.Certificate{{Certificate: i.chain(), PrivateKey: i.key.private}},
-		NextProtos:         []string{PeerProtocol, JoinProtocol},
+		NextProtos:         peerPortProtocols(),
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 		VerifyConnection:   checkChainSize,

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -35,6 +36,7 @@ type joinRequest struct {
 	Formats                 format.Range
 	Token                   string
 	Name, Region, Addr, URL string
+	Draft                   string `json:",omitempty" since:"2"`
 }
 
 type joinResponse struct {
@@ -53,7 +55,7 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 	if err != nil {
 		return nil, err
 	}
-	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{format.ThisBuild(), token, who.Name, who.Region, who.Addr, who.URL})
+	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{format.ThisBuild(), token, who.Name, who.Region, who.Addr, who.URL, format.Draft()})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("joining through %s: %w", addr, err)
@@ -168,7 +170,7 @@ func (p *joinRequest) check(a *atlas.Atlas, now object.Millis) error {
 	if _, _, err := net.SplitHostPort(p.Addr); err != nil {
 		return fmt.Errorf("the joining proxy's peer address: %w", err)
 	}
-	return p.Formats.Check(a.Format)
+	return cmp.Or(p.Formats.Check(a.Format), format.CheckPeer(p.Formats.Newest, p.Draft))
 }
 
 func respond(conn net.Conn, r joinResponse) error {

@@ -21,15 +21,26 @@ var (
 // text, so that a build can read it even if it could read nothing else.
 const formatRecord = "layout " + format.Layout + ", cluster version %d, requires %d"
 
+// draftMark follows the record, with a format.Draft, if the version is not released.
+const draftMark = ", draft "
+
 func encodeFormat(c format.Cluster) []byte {
-	return fmt.Appendf(nil, formatRecord, c.InUse, c.Required)
+	record := fmt.Appendf(nil, formatRecord, c.InUse, c.Required)
+	if draft := format.DraftAt(c); draft != "" {
+		record = append(record, draftMark+draft...)
+	}
+	return record
 }
 
 func decodeFormat(record []byte) (c format.Cluster, err error) {
 	if _, err := fmt.Sscanf(string(record), formatRecord, &c.InUse, &c.Required); err != nil {
-		return c, fmt.Errorf("%w: it is version %s, and this program writes %s", ErrFormat, record, encodeFormat(format.At(format.Newest)))
+		return c, otherFormat(record)
 	}
 	return c, nil
+}
+
+func otherFormat(record []byte) error {
+	return fmt.Errorf("%w: it is version %s, and this program writes %s", ErrFormat, record, encodeFormat(format.At(format.Newest)))
 }
 
 const groupPrefix = '~'

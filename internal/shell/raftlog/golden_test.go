@@ -37,7 +37,11 @@ func TestGoldenDisk(t *testing.T) {
 		records, err := d.db.NewIter(nil)
 		check(t, err)
 		for ok := records.First(); ok; ok = records.Next() {
-			s.Line("record %q: %x", records.Key(), records.Value())
+			value := records.Value()
+			if bytes.Equal(records.Key(), formatKey) {
+				value, _, _ = bytes.Cut(value, []byte(draftMark)) // the draft is a digest of these lines
+			}
+			s.Line("record %q: %x", records.Key(), value)
 		}
 		check(t, records.Close())
 	})

@@ -271,6 +271,28 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	}
 }
 
+func TestADiskOfAnotherDraftIsRefused(t *testing.T) {
+	plain := fmt.Sprintf(formatRecord, format.Newest, format.Newest)
+	for _, record := range []string{plain, plain + draftMark + "other"} {
+		if record == string(encodeFormat(format.At(format.Newest))) {
+			continue // a release writes no draft
+		}
+		fs := vfs.NewMem()
+		d := start(t, Config{FS: fs})
+		check(t, d.db.Set(formatKey, []byte(record), pebble.Sync))
+		d.close(t)
+		if _, _, err := Open(Config{Dir: "/data", FS: fs}); !errors.Is(err, ErrFormat) || errors.Is(err, ErrCorrupt) {
+			t.Errorf("%q gives %v", record, err)
+		}
+	}
+}
+
+func TestADraftLeavesNoMarkAtAReleasedVersion(t *testing.T) {
+	if record := string(encodeFormat(format.At(1))); record != "layout 4, cluster version 1, requires 1" {
+		t.Errorf("it writes %q", record)
+	}
+}
+
 func TestABuildOpensOnlyTheDisksOfItsClusterVersions(t *testing.T) {
 	for cluster, want := range map[format.Cluster]error{
 		format.At(format.Oldest):                            nil,

@@ -13,7 +13,6 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/golden"
 	"github.com/halden-market/fletch/internal/shell/pki"
@@ -46,10 +45,7 @@ func TestGoldenDataFoldersStillServe(t *testing.T) {
 			_, err = c.Tokens(ctx)
 		}
 		stop()
-		if err = errors.Join(<-ended, err); errors.Is(err, format.ErrTooNew) && format.Oldest > 1 {
-			return nil // its cluster would have had to raise its version first
-		}
-		return err
+		return errors.Join(<-ended, err)
 	})
 }
 

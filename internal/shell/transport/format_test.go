@@ -27,6 +27,22 @@ func TestNoLinkIsMadeIfEitherBuildIsTooOld(t *testing.T) {
 	}
 }
 
+func TestNoLinkIsMadeWithAnotherDraft(t *testing.T) {
+	if format.Draft() == "" {
+		t.Skip("this build has no draft")
+	}
+	c := planCluster(t, "a", "a")
+	victim := c.node(1)
+	c.start(victim, c.atlas)
+	config := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
+	config.NextProtos = []string{pki.PeerProtocol + "+other", pki.PeerProtocol}
+	var answer hello
+	_, _ = binary.Decode(intrude(t, victim, config, hello{format.Newest, format.Newest, wantLink, 0, 1}, messageFrom(2)), binary.BigEndian, &answer)
+	if answer.Kind != sayRefused || victim.Stats().Received > 0 {
+		t.Errorf("the answer is %+v", answer)
+	}
+}
+
 func TestALinkEndsWhenTheClusterGoesBeyondThePeersBuild(t *testing.T) {
 	c := planCluster(t, "a", "a")
 	c.edit(func(a *atlas.Atlas) { a.Format = format.At(format.Newest - 1) })
