@@ -30,6 +30,8 @@ type Issuer struct {
 	Name string `json:"name"`
 	IssuerSpec
 	KeyIDs []string `json:"key_ids"`
+	// LeftOut, in the answer to a registration, says why others of its keys cannot be used.
+	LeftOut []string `json:"left_out,omitempty"`
 }
 
 // CORS is the body of PUT /v1/cors.

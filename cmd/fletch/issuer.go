@@ -54,7 +54,12 @@ Its users can do only what the deployed modules allow them, with allow_call and 
 		if err != nil {
 			return err
 		}
-		return out.line(issuer, "%s is registered, with the keys %q", issuer.Name, issuer.KeyIDs)
+		return out.print(issuer, func(w io.Writer) {
+			fmt.Fprintf(w, "%s is registered, with the keys %q\n", issuer.Name, issuer.KeyIDs)
+			for _, reason := range issuer.LeftOut {
+				fmt.Fprintf(w, "left out: %s\n", reason)
+			}
+		})
 	})
 	return cmd
 }

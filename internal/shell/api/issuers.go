@@ -52,13 +52,18 @@ func (s *adminHandlers) putIssuer(x *exchange) *problem {
 	defer cancel()
 	a := s.backend.Atlas()
 	issuer.Changed = a.Version
+	var leftOut []string
 	if x.repeatsSuccess(a) && spec.JWKS == nil { // its answer must not depend on the issuer being up
 		if known := a.Issuer(issuer.Name); known != nil {
 			issuer.Keys = known.Keys
 			issuer.KeysURL = cmp.Or(issuer.KeysURL, known.KeysURL)
 		}
-	} else if err := s.findKeys(ctx, issuer, spec.JWKS); err != nil {
-		return invalid.because("cannot get the issuer's keys: %v", err)
+	} else {
+		keys, err := s.findKeys(ctx, issuer, spec.JWKS)
+		if err = cmp.Or(err, keys.Check()); err != nil {
+			return invalid.because("cannot get the issuer's keys: %v", err)
+		}
+		issuer.Keys, leftOut = keys.Stored, keys.LeftOut
 	}
 	x.timeout = x.left(began)
 	result, p := s.command(x, atlas.Command{PutIssuer: issuer}, "register issuer", issuer.Name)
@@ -70,7 +75,9 @@ func (s *adminHandlers) putIssuer(x *exchange) *problem {
 	if stored := result.Atlas.Issuer(issuer.Name); stored != nil {
 		registered.Keys = stored.Keys
 	}
-	return x.answerWith(describeIssuer(&registered))
+	answer := describeIssuer(&registered)
+	answer.LeftOut = leftOut
+	return x.answerWith(answer)
 }
 
 func checkIssuer(name string, spec *client.IssuerSpec) *problem {
@@ -94,23 +101,21 @@ func checkLimits(rate, connections int) *problem {
 	return nil
 }
 
-// findKeys gives an issuer the keys that came with it, or else fetches them.
-func (s *adminHandlers) findKeys(ctx context.Context, issuer *atlas.Issuer, given []byte) (err error) {
+// findKeys reads the keys that came with an issuer, or else fetches them.
+func (s *adminHandlers) findKeys(ctx context.Context, issuer *atlas.Issuer, given []byte) (keys users.KeySet, err error) {
 	if given != nil {
-		issuer.Keys, err = users.CleanKeys(given)
-		return err
+		return users.ReadKeys(given)
 	}
 	if issuer.KeysURL == "" {
 		if issuer.KeysURL, err = users.Discover(ctx, issuer.ID); err != nil {
-			return err
+			return keys, err
 		}
 	}
 	var known []byte
 	if old := s.backend.Atlas().Issuer(issuer.Name); old != nil && old.KeysURL == issuer.KeysURL {
 		known = old.Keys
 	}
-	issuer.Keys, _, err = users.FetchKeys(ctx, issuer.KeysURL, known)
-	return err
+	return users.FetchKeys(ctx, issuer.KeysURL, known)
 }
 
 func (s *adminHandlers) removeIssuer(x *exchange) *problem {

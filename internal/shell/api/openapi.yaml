@@ -1275,6 +1275,7 @@ components:
           properties:
             name: {$ref: "#/components/schemas/Name"}
             key_ids: {$ref: "#/components/schemas/Names"}
+            left_out: {type: array, items: {type: string}, description: "In the answer to a registration: why others of its keys cannot be used."}
     CORS:
       type: object
       additionalProperties: false

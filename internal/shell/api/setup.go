@@ -131,13 +131,16 @@ func storedToken(t client.StoredToken) (atlas.Token, *problem) {
 }
 
 func storedIssuer(i client.Issuer) (atlas.Issuer, *problem) {
-	keys, err := users.CleanKeys(i.JWKS)
+	keys, err := users.ReadKeys(i.JWKS)
+	if err == nil && i.JWKSURL == "" { // one whose keys are fetched may have had no usable one at the backup
+		err = keys.Check()
+	}
 	if err != nil {
 		return atlas.Issuer{}, invalid.because("the keys of the issuer %.80q: %v", i.Name, err)
 	}
 	i.JWKS = nil // they may have been fetched from its URL
 	return atlas.Issuer{
-		Name: i.Name, ID: i.Issuer, Audiences: i.Audiences, Namespace: i.Namespace, KeysURL: i.JWKSURL, Keys: keys, Rate: i.Rate, Connections: i.Connections,
+		Name: i.Name, ID: i.Issuer, Audiences: i.Audiences, Namespace: i.Namespace, KeysURL: i.JWKSURL, Keys: keys.Stored, Rate: i.Rate, Connections: i.Connections,
 	}, checkIssuer(i.Name, &i.IssuerSpec)
 }
 

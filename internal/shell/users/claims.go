@@ -42,6 +42,11 @@ func parseClaims(payload []byte) (*claims, error) {
 			return nil, fmt.Errorf("the token's %.40q is malformed", name)
 		}
 	}
+	// An access token of Amazon Cognito names only the application that it was issued to.
+	var application string
+	if _, has := fields["aud"]; !has && json.Unmarshal(fields["client_id"], &application) == nil {
+		c.audiences = []string{application}
+	}
 	slices.SortFunc(c.others, func(a, b object.Claim) int { return cmp.Compare(a.Name, b.Name) })
 	return c, nil
 }
@@ -92,6 +97,8 @@ func parseDate(value jsontext.Value) (object.Millis, error) {
 
 func (c *claims) check(from *issuer, now object.Millis) error {
 	switch {
+	case len(c.audiences) == 0:
+		return errors.New(`the token has no "aud" or "client_id", so it may be for another audience`)
 	case !slices.ContainsFunc(c.audiences, func(a string) bool { return slices.Contains(from.Audiences, a) }):
 		return errors.New("the token is for another audience")
 	case c.expires == 0:

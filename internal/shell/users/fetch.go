@@ -67,19 +67,23 @@ func get(ctx context.Context, address string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(response.Body, maxDocument))
 }
 
-// FetchKeys is CleanKeys for the JWK set at a URL, or that the OpenID configuration at a URL names.
+// FetchKeys is ReadKeys for the JWK set at a URL, or that the OpenID configuration at a URL names.
 // If some keys are known already, it leaves out the new ones for which there is no room, and does not refuse the set.
-func FetchKeys(ctx context.Context, address string, known []byte) (keys []byte, leftOut int, err error) {
+// An empty list is an error: that is far more likely to be an issuer's fault than its wish to shut out every user.
+func FetchKeys(ctx context.Context, address string, known []byte) (KeySet, error) {
 	if strings.HasSuffix(address, configurationPath) {
 		found, err := fetchConfiguration(ctx, address)
 		if err != nil {
-			return nil, 0, err
+			return KeySet{}, err
 		}
 		address = found.KeysURL
 	}
 	set, err := get(ctx, address)
 	if err != nil {
-		return nil, 0, err
+		return KeySet{}, err
+	}
+	if listed, err := listKeys(set); err == nil && len(listed) == 0 {
+		return KeySet{}, errors.New("the JWK set is empty")
 	}
 	return chooseKeys(set, known)
 }
@@ -117,8 +121,8 @@ func fetchConfiguration(ctx context.Context, address string) (found configuratio
 	return found, err
 }
 
-// Refresher carries out the fetches that the core asks for. One that gets no keys changes nothing, so
-// the known keys go on working.
+// Refresher carries out the fetches that the core asks for. One that gets no list of keys changes nothing, so
+// the known keys go on working. Any other ends those that are not listed, even if that leaves none.
 type Refresher struct {
 	store    func(*atlas.IssuerKeys) error
 	log      *slog.Logger
@@ -147,21 +151,27 @@ func (r *Refresher) Start(issuer atlas.Issuer) {
 }
 
 func (r *Refresher) refresh(issuer *atlas.Issuer) (result string) {
-	keys, leftOut, err := FetchKeys(context.Background(), issuer.KeysURL, issuer.Keys)
+	keys, err := FetchKeys(context.Background(), issuer.KeysURL, issuer.Keys)
 	result = "same"
-	if err == nil && !bytes.Equal(keys, issuer.Keys) {
+	if err == nil && !bytes.Equal(keys.Stored, issuer.Keys) {
 		result = "changed"
-		err = r.store(&atlas.IssuerKeys{Name: issuer.Name, Keys: keys, Replaces: issuer.Changed})
+		err = r.store(&atlas.IssuerKeys{Name: issuer.Name, Keys: keys.Stored, Replaces: issuer.Changed})
 	}
 	if err != nil {
 		r.log.Warn("cannot refresh an issuer's keys; the known ones stay in use", "issuer", issuer.Name, "error", err)
 		return "failed"
 	}
 	if result == "changed" {
-		r.log.Info("an issuer's keys have changed", "issuer", issuer.Name, "keys", KeyIDs(keys))
+		r.log.Info("an issuer's keys have changed", "issuer", issuer.Name, "keys", KeyIDs(keys.Stored))
 	}
-	if leftOut > 0 {
-		r.log.Warn("an issuer has too many keys; some new ones are refused", "issuer", issuer.Name, "most", maxKeys, "refused", leftOut)
+	if err := keys.Check(); err != nil {
+		r.log.Warn("all of an issuer's tokens are refused", "issuer", issuer.Name, "error", err)
+		return "failed"
+	}
+	if len(keys.LeftOut) > 0 {
+		r.log.Warn("some of an issuer's keys cannot be used", "issuer", issuer.Name, "reasons", keys.LeftOut)
+	}
+	if keys.noRoom > 0 {
 		return "failed"
 	}
 	return result

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-jose/go-jose/v4"
-
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -27,16 +25,16 @@ type issuer struct {
 
 func (i *issuer) is(record atlas.Issuer) bool { return reflect.DeepEqual(i.Issuer, record) }
 
-// key finds the key that a header names. A header without a key's ID fits only an issuer's only key.
-func (i *issuer) key(header jose.Header) *key {
+// candidates are the keys that may have signed a token. An ID is only a hint: several keys may share one, and a key or a token may have none.
+func (i *issuer) candidates(h header) (keys []*key) {
 	for n := range i.keys {
 		k := &i.keys[n]
-		named := k.id == header.KeyID || header.KeyID == "" && len(i.keys) == 1
-		if named && slices.Contains(k.algorithms, jose.SignatureAlgorithm(header.Algorithm)) {
-			return k
+		named := k.id == string(h.KeyID) || k.id == "" || h.KeyID == ""
+		if named && slices.Contains(k.algorithms, h.Algorithm) {
+			keys = append(keys, k)
 		}
 	}
-	return nil
+	return keys
 }
 
 func (i *issuer) mayAsk(now time.Time) bool {

@@ -1,55 +1,54 @@
 package users
 
 import (
-	"crypto"
-	"crypto/ecdsa"
-	"crypto/ed25519"
-	"crypto/rsa"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/go-jose/go-jose/v4"
 )
 
-// These bound what one issuer adds to the atlas. No token has room for the ID of a larger key.
-const maxKeys, maxKeyBytes = 32, 8 << 10
+const (
+	// These bound what one issuer adds to the atlas. No token has room for the ID of a larger key.
+	maxKeys, maxKeyBytes = 32, 8 << 10
+	// maxReasons bounds what is said of the keys that are left out.
+	maxReasons = 8
+)
 
-// algorithms are all that are accepted. None of them has a secret that a verifier would know.
-var algorithms = []jose.SignatureAlgorithm{
-	jose.ES256, jose.ES384, jose.ES512, jose.EdDSA, jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512,
+// KeySet is what can be used of a JWK set.
+type KeySet struct {
+	// Stored is a JWK set with only what is needed of each key, in a fixed order. It may have no key.
+	Stored []byte
+	// LeftOut says why each of the first other keys cannot be used, leaving aside those for encryption.
+	LeftOut []string
+
+	kept, noRoom int
 }
 
-// key is one of an issuer's public keys. It, and never a token, decides the algorithm.
-type key struct {
-	id         string
-	public     crypto.PublicKey
-	algorithms []jose.SignatureAlgorithm
-	cost       time.Duration // of checking a signature, erring high
+// Check returns an error unless the set has a key.
+func (s KeySet) Check() error {
+	if s.kept > 0 {
+		return nil
+	}
+	return errors.New(strings.Join(append([]string{"the JWK set has no public key for signatures"}, s.LeftOut...), "; "))
 }
 
-// CleanKeys checks a JWK set, and returns only what is needed of the keys that can be used, in
-// a fixed order. A set without any is an error: that is far more likely to be an issuer's fault
-// than its wish to shut out every user.
-func CleanKeys(set []byte) ([]byte, error) {
-	keys, _, err := chooseKeys(set, nil)
-	return keys, err
-}
+// ReadKeys reads a JWK set.
+func ReadKeys(set []byte) (KeySet, error) { return chooseKeys(set, nil) }
 
-// chooseKeys is CleanKeys for an issuer that may have known keys. It does not then refuse a set for having
-// too many, since that would keep the withdrawn keys valid. It leaves out the last of the new ones.
-func chooseKeys(set, known []byte) (keys []byte, leftOut int, err error) {
-	usable, err := usableKeys(set)
+// chooseKeys is ReadKeys for an issuer that may have known keys. Whatever is wrong with its other keys, one that
+// it no longer lists must end. So too many keys are no error then, and the last of the new ones are left out.
+func chooseKeys(set, known []byte) (chosen KeySet, err error) {
+	listed, err := listKeys(set)
 	if err != nil {
-		return nil, 0, err
+		return chosen, err
 	}
+	usable, leftOut := sortOut(listed)
 	if len(usable) > maxKeys && known == nil {
-		return nil, 0, fmt.Errorf("an issuer has at most %d keys, and this one has %d", maxKeys, len(usable))
+		return chosen, fmt.Errorf("an issuer has at most %d keys, and this one has %d", maxKeys, len(usable))
 	}
-	old, _ := usableKeys(known)
+	listedBefore, _ := listKeys(known)
+	old, _ := sortOut(listedBefore)
 	var staying, added []string
 	for _, k := range usable {
 		if !slices.Contains(old, k) {
@@ -61,86 +60,50 @@ func chooseKeys(set, known []byte) (keys []byte, leftOut int, err error) {
 	all := slices.Concat(staying, added)
 	kept := all[:min(len(all), maxKeys)]
 	slices.Sort(kept)
-	return []byte(`{"keys":[` + strings.Join(slices.Compact(kept), ",") + `]}`), len(all) - len(kept), nil
+	chosen = KeySet{Stored: []byte(`{"keys":[` + strings.Join(slices.Compact(kept), ",") + `]}`), LeftOut: leftOut, kept: len(kept), noRoom: len(all) - len(kept)}
+	if chosen.noRoom > 0 {
+		chosen.LeftOut = append(chosen.LeftOut, fmt.Sprintf("%d new keys: an issuer has at most %d", chosen.noRoom, maxKeys))
+	}
+	return chosen, nil
 }
 
-func usableKeys(set []byte) ([]string, error) {
+func listKeys(set []byte) ([]json.RawMessage, error) {
 	var raw struct{ Keys []json.RawMessage }
 	if err := json.Unmarshal(set, &raw); err != nil || raw.Keys == nil {
 		return nil, errors.New(`this is not a JWK set, which is like {"keys": [...]}`)
 	}
-	var kept []string
-	for _, text := range raw.Keys {
-		var jwk jose.JSONWebKey
-		if jwk.UnmarshalJSON(text) != nil { // RFC 7517 says to ignore what is not understood
-			continue
-		}
-		if k, usable := newKey(jwk); usable {
-			encoded, err := jose.JSONWebKey{Key: k.public, KeyID: jwk.KeyID, Algorithm: jwk.Algorithm}.MarshalJSON()
-			if err != nil {
-				return nil, err
-			}
-			if len(encoded) <= maxKeyBytes {
-				kept = append(kept, string(encoded))
-			}
-		}
-	}
-	if len(kept) == 0 {
-		return nil, errors.New("the JWK set has no public key for signatures: RSA of 2048 to 4096 bits, ECDSA or Ed25519")
-	}
-	return kept, nil
+	return raw.Keys, nil
 }
 
-// newKey turns down shared secrets, keys for encryption and weak keys. It also turns down a key
-// whose private half has been published with it.
-func newKey(jwk jose.JSONWebKey) (k key, usable bool) {
-	k = key{id: jwk.KeyID, public: jwk.Key}
-	switch public := jwk.Key.(type) {
-	case ed25519.PublicKey:
-		k.algorithms = []jose.SignatureAlgorithm{jose.EdDSA}
-		k.cost = 100 * time.Microsecond
-	case *ecdsa.PublicKey:
-		curve := curves[public.Params().BitSize]
-		k.algorithms = []jose.SignatureAlgorithm{curve.algorithm}
-		k.cost = curve.cost
-	case *rsa.PublicKey:
-		if bits := public.N.BitLen(); 2048 <= bits && bits <= 4096 {
-			k.algorithms = []jose.SignatureAlgorithm{jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512}
-			k.cost = time.Duration(bits-1792) * time.Microsecond / 4
+// sortOut returns the usable keys as they are stored, and reasons for the others.
+func sortOut(listed []json.RawMessage) (usable, leftOut []string) {
+	for i, text := range listed {
+		k, stored, err := readKey(text)
+		switch {
+		case err == nil:
+			usable = append(usable, string(stored))
+		case !errors.Is(err, errNotForSignatures) && len(leftOut) < maxReasons:
+			leftOut = append(leftOut, fmt.Sprintf("key %d (%.80q): %v", i+1, k.id, err))
 		}
 	}
-	if jwk.Algorithm != "" {
-		k.algorithms = slices.DeleteFunc(k.algorithms, func(a jose.SignatureAlgorithm) bool { return string(a) != jwk.Algorithm })
-	}
-	return k, len(k.algorithms) > 0 && (jwk.Use == "" || jwk.Use == "sig")
+	return usable, leftOut
 }
 
-// curves are those that a JWK can have, by their bits.
-var curves = map[int]struct {
-	algorithm jose.SignatureAlgorithm
-	cost      time.Duration
-}{
-	256: {jose.ES256, 100 * time.Microsecond},
-	384: {jose.ES384, time.Millisecond},
-	521: {jose.ES512, 3 * time.Millisecond},
-}
-
-// parseKeys reads what CleanKeys has returned.
-func parseKeys(clean []byte) (keys []key) {
-	var set jose.JSONWebKeySet
-	_ = json.Unmarshal(clean, &set) // what cannot be read verifies nothing
-	for _, jwk := range set.Keys {
-		if k, usable := newKey(jwk); usable {
+// parseKeys reads a KeySet's Stored. What cannot be read verifies nothing.
+func parseKeys(stored []byte) (keys []key) {
+	listed, _ := listKeys(stored)
+	for _, text := range listed {
+		if k, _, err := readKey(text); err == nil {
 			keys = append(keys, k)
 		}
 	}
 	return keys
 }
 
-// KeyIDs lists the keys in what CleanKeys has returned.
-func KeyIDs(clean []byte) []string {
+// KeyIDs lists the keys in a KeySet's Stored.
+func KeyIDs(stored []byte) []string {
 	ids := []string{}
-	for _, k := range parseKeys(clean) {
+	for _, k := range parseKeys(stored) {
 		ids = append(ids, k.id)
 	}
 	return ids
