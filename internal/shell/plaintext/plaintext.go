@@ -1,0 +1,51 @@
+// Package plaintext reads the text that people give to Fletch: files, standard input and environment
+// variables. It promises that a byte order mark, and UTF-16 with one, give the same result as plain
+// UTF-8. Text without a mark passes byte for byte, so whoever parses it still decides what is valid.
+package plaintext
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+func decoder() transform.Transformer { return unicode.BOMOverride(transform.Nop) }
+
+// NewReader yields the text of r as UTF-8, without a byte order mark.
+func NewReader(r io.Reader) io.Reader { return transform.NewReader(r, decoder()) }
+
+// ReadFile is os.ReadFile for text.
+func ReadFile(path string) ([]byte, error) {
+	saved, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(decoder(), saved)
+	return text, err
+}
+
+// ReadPEM is ReadFile for certificates and keys. Such files are often several joined together, and a
+// mark at the start of any part would make package pem skip its first block without an error.
+func ReadPEM(path string) ([]byte, error) {
+	text, err := ReadFile(path)
+	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
+}
+
+// ReadValue reads a file that holds one value, such as a token, and trims it.
+func ReadValue(path string) (string, error) {
+	saved, err := os.ReadFile(path)
+	return Trim(string(saved)), err
+}
+
+// Getenv is os.Getenv, trimmed: a variable is often filled from a file, with that file's final newline.
+func Getenv(name string) string { return Trim(os.Getenv(name)) }
+
+// Trim returns a value without a byte order mark, and without white space around it.
+func Trim(value string) string {
+	text, _, _ := transform.String(decoder(), value) // these decoders never fail
+	return strings.TrimSpace(text)
+}

@@ -1,0 +1,54 @@
+package plaintext
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
+)
+
+func TestEveryFormGivesTheSameText(t *testing.T) {
+	const want = "Zoë 東京 🎫"
+	saved.Each(t, "text", want, func(t *testing.T, path string) {
+		if got, err := ReadValue(path); got != want || err != nil {
+			t.Errorf("the value is %q (%v)", got, err)
+		}
+		whole, err := ReadFile(path)
+		if strings.TrimRight(string(whole), "\r\n") != want || err != nil {
+			t.Errorf("the file is %q (%v)", whole, err)
+		}
+		raw, _ := os.ReadFile(path)
+		if got, err := io.ReadAll(NewReader(iotest.OneByteReader(strings.NewReader(string(raw))))); string(got) != string(whole) || err != nil {
+			t.Errorf("the stream is %q (%v)", got, err)
+		}
+	})
+}
+
+func TestTextWithoutAMarkPassesByteForByte(t *testing.T) {
+	for _, want := range []string{"", "1", "M\xfcller", "a\ufeffb\r\n"} {
+		if got, err := io.ReadAll(NewReader(strings.NewReader(want))); string(got) != want || err != nil {
+			t.Errorf("%q became %q (%v)", want, got, err)
+		}
+	}
+}
+
+func TestAVariableFilledFromAFileIsTrimmed(t *testing.T) {
+	t.Setenv("SECRET", "\ufeffsesame\r\n")
+	if got := Getenv("SECRET"); got != "sesame" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestJoinedPEMFilesLoseEveryMark(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(path, []byte("\ufefffirst\n\ufeffsecond\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := ReadPEM(path); string(got) != "first\nsecond\n" || err != nil {
+		t.Errorf("got %q (%v)", got, err)
+	}
+}
