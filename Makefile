@@ -7,7 +7,8 @@ SIM_TIME ?= 3m
 
 # The product, the Go client, the lab, and the tests that need several of them.
 MODULES := . client lab test
-each = @set -e; for module in $(MODULES); do echo "$$module: $(1)"; (cd $$module && $(1)); done
+# $(call sources,PATTERNS) lists the repository's files that match, committed or not.
+sources = $(wildcard $(shell git ls-files -co --exclude-standard -- $(foreach pattern,$(1),'$(pattern)')))
 
 # The modules are tested side by side, one for every four processors. Go already runs a module's packages in parallel.
 PROCESSORS := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
@@ -127,13 +128,26 @@ bin/promtool bin/prometheus:
 	(cd "$$dir" && { apt-get download -qq $(@F) 2>/dev/null || apt-get download -qq prometheus; } && dpkg-deb -x *.deb .); \
 	cp "$$dir/usr/bin/$(@F)" $@
 
-lint: bin/golangci-lint
-	$(call each,$(CURDIR)/bin/golangci-lint run)
-	cd audit && ../bin/golangci-lint run
-	cd audit/promises && ../../bin/golangci-lint run
-	cd test/monitoring && ../../bin/golangci-lint run
-	cd tools && ../bin/golangci-lint run
-	cd tools/release && ../../bin/golangci-lint run
+.PHONY: lint-go lint-scripts
+lint: lint-go lint-scripts
+
+# Every module, tests included, and then the files that Linux leaves out. The module of etcd has no source.
+lint-go: bin/golangci-lint
+	@status=0; for module in $(filter-out tools/etcd/,$(dir $(call sources,*go.mod))); do \
+		echo "golangci-lint in $$module"; (cd $$module && $(CURDIR)/bin/golangci-lint run --allow-parallel-runners) || status=1; \
+	done; exit $$status
+	GOOS=darwin bin/golangci-lint run --allow-parallel-runners $(addprefix ./,$(sort $(dir $(call sources,*_other.go))))
+
+# Lints all that is not Go, and checks the types of the clients and of the browsers' scripts. It needs npm, flake8, mypy and shellcheck.
+# The scripts of test/operators take their names from a rig with `import *`, which is F403 and F405.
+lint-scripts:
+	cd tools/scripts && { npm ls >/dev/null 2>&1 || npm ci; }
+	@tools/scripts/node_modules/.bin/oxlint --deny-warnings $(filter-out %.min.js,$(call sources,*.js *.mjs *.ts))
+	$(npm) exec tsc -- --noEmit
+	tools/scripts/node_modules/.bin/tsc -p tools/scripts
+	@flake8 --select F,E9,E71,E72,W6 --per-file-ignores 'test/operators/*:F403,F405' $(call sources,*.py)
+	mypy --strict --cache-dir /dev/null clients/python/fletch
+	shellcheck --severity warning --external-sources $(call sources,*.sh .ci/run .ci/deep)
 
 # The linter has its own module, to keep its dependencies out of the product's.
 bin/golangci-lint: tools/go.mod

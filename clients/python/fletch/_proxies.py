@@ -87,7 +87,7 @@ def choose(proxies: list[Proxy], own: Losses, preferred: Proxy | None = None) ->
     if preferred in proxies and preferred.failed_at <= long_ago:
         return preferred
     step = max(AVOID_FOR / 2, 0.001)  # so coarse that a prompt failure is no loss, and any silence is one
-    return min(proxies, key=lambda proxy: (own[proxy] // step, max(proxy.failed_at, long_ago)), default=None)
+    return min(proxies, key=lambda proxy: (own[proxy] // step, max(proxy.failed_at, long_ago))) if proxies else None
 
 
 class Line:

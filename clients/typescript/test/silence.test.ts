@@ -44,7 +44,7 @@ test("one unanswered request for a token does not stop a client for ever", async
     else response.end('{"version":7}');
   });
   let asked = 0;
-  const client = new Client({ urls, timeoutMs: 1_000, token: () => [, "expired", new Promise<string>(() => {})][++asked] ?? "fresh" });
+  const client = new Client({ urls, timeoutMs: 1_000, token: () => [undefined, "expired", new Promise<string>(() => {})][++asked] ?? "fresh" });
   let last: unknown;
   for (let i = 0; i < 15; i++) {
     try {

@@ -46,7 +46,7 @@ async function shop() {
     release: (section, hold) => call("release", [section], { hold }),
     checkout: () => call("checkout", []),
     cancel: (order) => call("cancel", [], { order: order.id }),
-    bank: (order) => `bank?${new URLSearchParams({ account, order: order.id, amount: order.total, back: query })}`,
+    bank: (order) => `bank?${new URLSearchParams({ account, order: order.id, amount: order.total, back: String(query) })}`,
   });
 
   const objects = {};
@@ -55,7 +55,7 @@ async function shop() {
     if (event.type === "object") objects[event.key] = event.value;
     if (event.type === "stale") stale.add(event.key);
     if (event.type === "live") stale.delete(event.key);
-    if (event.key === account && event.version === 0) inTurn(() => call("join", [door])).catch(view.fail);
+    if (event.type === "object" && event.key === account && event.version === 0) inTurn(() => call("join", [door])).catch(view.fail);
     view.draw({ account: objects[account], door: objects[door], sections: objects, stale: stale.size > 0 });
   }
 }

@@ -117,7 +117,7 @@ function orderLine(order) {
 
 // These only inform. It is the cluster's clock that ends a hold, even if the page is closed.
 function drawCountdowns() {
-  for (const time of document.querySelectorAll("time")) {
+  for (const time of /** @type {NodeListOf<HTMLTimeElement & { until: number }>} */ (document.querySelectorAll("time"))) {
     const seconds = Math.max(0, Math.round((time.until - now()) / 1000));
     time.textContent = `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
   }

@@ -36,7 +36,7 @@ export class Cluster {
     const found = [...failing.map(procedureTrouble), ...refusals.map(refusalTrouble), ...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
     if (!complete) found.unshift({ tone: "bad", who: "The atlas's leader", what: "is out of reach, so holders and demand are unknown" });
     found.unshift(...outages.map(outageTrouble));
-    return found.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
+    return found.sort((a, b) => Number(b.tone === "bad") - Number(a.tone === "bad"));
   }
 }
 

@@ -1,6 +1,10 @@
 // Elements are built from values and never from markup, so no name can inject any.
 
+/** @type {(id: string) => HTMLElement} */
 export const byId = (id) => document.getElementById(id);
+
+/** @type {(id: string) => HTMLInputElement | HTMLSelectElement} */
+export const field = (id) => document.querySelector(`#${id}`);
 
 // Attributes that start with "--" become CSS variables.
 function fill(element, attributes, children) {

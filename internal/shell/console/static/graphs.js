@@ -1,6 +1,6 @@
 // Throughput, waits and errors over the last minutes.
 
-import { byId, html, show, svg } from "./dom.js";
+import { byId, field, html, show, svg } from "./dom.js";
 import { period, sampleEvery } from "./history.js";
 
 const precise = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
@@ -31,12 +31,12 @@ function percentiles(operation) {
 export class Graphs {
   constructor(history) {
     this.history = history;
-    byId("operation").onchange = (event) => {
-      this.chosen = event.target.value;
+    byId("operation").onchange = () => {
+      this.chosen = field("operation").value;
       this.draw();
     };
     // The legends give the values under the pointer, or else the latest.
-    for (const plot of document.querySelectorAll(".plot")) {
+    for (const plot of /** @type {NodeListOf<HTMLElement>} */ (document.querySelectorAll(".plot"))) {
       plot.onpointermove = (event) => this.point((event.clientX - plot.getBoundingClientRect().left) / plot.clientWidth);
       plot.onpointerleave = () => this.point(undefined);
     }
@@ -53,7 +53,7 @@ export class Graphs {
     // Only the viewer's choice is kept: what comes first in the earliest sample may never happen again.
     const operation = operations.includes(this.chosen) ? this.chosen : operations[0];
     show(byId("operation"), operations.toSorted().map((name) => html("option", {}, name)));
-    byId("operation").value = operation;
+    field("operation").value = operation;
 
     const pointedAt = now - (1 - this.pointer) * period;
     this.shown = this.pointer === undefined ? this.history.latest() : samples.find(({ at }) => Math.abs(at - pointedAt) <= 0.6 * sampleEvery);

@@ -72,7 +72,9 @@ export class Arc {
   constructor(from, to, bow) {
     const [dx, dy] = [to.x - from.x, to.y - from.y];
     const side = dx < 0 ? -bow : bow;
-    Object.assign(this, { from, to, length: Math.hypot(dx, dy) });
+    this.from = from;
+    this.to = to;
+    this.length = Math.hypot(dx, dy);
     this.control = { x: from.x + dx / 2 + dy * side, y: from.y + dy / 2 - dx * side };
   }
 

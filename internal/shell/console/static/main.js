@@ -1,5 +1,5 @@
 import { Cluster } from "./cluster.js";
-import { byId } from "./dom.js";
+import { byId, field } from "./dom.js";
 import { Graphs } from "./graphs.js";
 import { History } from "./history.js";
 import { WorldMap } from "./map.js";
@@ -49,7 +49,7 @@ async function locate() {
 }
 
 function follow(key) {
-  byId("key").value = key;
+  field("key").value = key;
   followed = { key };
   render();
   locate();
@@ -65,13 +65,13 @@ async function repeat(task) {
 
 byId("lookup").onsubmit = (event) => {
   event.preventDefault();
-  follow(byId("key").value.trim());
+  follow(field("key").value.trim());
 };
-byId("key").oninput = (event) => {
-  if (event.target.value === "") follow("");
+byId("key").oninput = () => {
+  if (field("key").value === "") follow("");
 };
 byId("hot").onclick = (event) => {
-  const key = event.target.dataset.key;
+  const key = /** @type {HTMLElement} */ (event.target).dataset.key;
   if (key) follow(key === followed.key ? "" : key);
 };
 

@@ -18,7 +18,8 @@ export class WorldMap {
   }
 
   draw(cluster, followed) {
-    Object.assign(this, { cluster, followed });
+    this.cluster = cluster;
+    this.followed = followed;
     this.arrange();
     const proxies = cluster.status.proxies;
     show(byId("tree"), [...cluster.regions.map((region) => this.bubble(region)), ...proxies.flatMap((proxy) => this.edge(proxy))]);

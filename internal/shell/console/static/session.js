@@ -1,6 +1,6 @@
 // Calls to the API, and the token that they carry.
 
-import { byId } from "./dom.js";
+import { byId, field } from "./dom.js";
 
 const storageKey = "fletch-token";
 let signingIn;
@@ -15,7 +15,7 @@ if (fragment.has("token")) {
 
 function signIn(refusal) {
   signingIn ??= new Promise((resolve) => {
-    const dialog = byId("signin");
+    const dialog = /** @type {HTMLDialogElement} */ (byId("signin"));
     byId("refusal").textContent = refusal;
     dialog.onclose = () => {
       signingIn = null;
@@ -23,8 +23,8 @@ function signIn(refusal) {
     };
     dialog.onsubmit = (event) => {
       event.preventDefault();
-      sessionStorage.setItem(storageKey, byId("token").value.replace(/[^!-~]/g, ""));
-      byId("token").value = "";
+      sessionStorage.setItem(storageKey, field("token").value.replace(/[^!-~]/g, ""));
+      field("token").value = "";
       dialog.close();
     };
     dialog.showModal();

@@ -42,7 +42,7 @@ export class Traffic {
     const context = this.context;
     const head = arc.at(progress);
     const reach = Math.min(0.4, (9 * context.lineWidth) / arc.length);
-    for (const [share, style] of [[1, `${colour}40`], [0.45, `${colour}b0`], [0.02, "#ffffff"]]) {
+    for (const [share, style] of /** @type {const} */ ([[1, `${colour}40`], [0.45, `${colour}b0`], [0.02, "#ffffff"]])) {
       const tail = arc.at(Math.max(0, progress - share * reach));
       context.strokeStyle = style;
       context.beginPath();
