@@ -31,7 +31,7 @@ type Issuer struct {
 	IssuerSpec
 	KeyIDs []string `json:"key_ids"`
 	// LeftOut, in the answer to a registration, says why others of its keys cannot be used.
-	LeftOut []string `json:"left_out,omitempty"`
+	LeftOut []string `json:"left_out,omitempty" since:"2"`
 }
 
 // CORS is the body of PUT /v1/cors.

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "611863fc075c1ecc"
+const goldenDigest = "4f94819b9286aa96"
