@@ -72,6 +72,8 @@ type Dates struct {
 	Through int64 `json:"through"`
 	// Later has further spans, each with its first and last time.
 	Later [][2]int64 `json:"later,omitempty"`
+	// Epoch is set if a recovery has lost receipts. The IDs of all earlier epochs then count too, whatever their dates.
+	Epoch uint64 `json:"epoch,omitempty,string" since:"2"`
 }
 
 // RestoreSpec is what a cluster must know of a backup before it gets the objects.

@@ -28,6 +28,7 @@ type View struct {
 	buckets  map[string][]object.ShelfID
 
 	strandedShelves int
+	epoch           object.Epoch
 }
 
 // NewView indexes an atlas.
@@ -35,7 +36,7 @@ func NewView(a *Atlas) *View {
 	n := len(a.Regions)
 	v := &View{
 		Atlas: a, regions: make(map[string]RegionID, n), buckets: map[string][]object.ShelfID{},
-		proxies: make([][]object.ProxyID, n), open: make([][]object.ShelfID, n), stranded: make([]bool, n),
+		proxies: make([][]object.ProxyID, n), open: make([][]object.ShelfID, n), stranded: make([]bool, n), epoch: a.Epoch(),
 	}
 	for i := range a.Regions {
 		v.regions[a.Regions[i].Name] = RegionID(i)
@@ -58,6 +59,9 @@ func NewView(a *Atlas) *View {
 	}
 	return v
 }
+
+// Epoch is Atlas.Epoch, without the counting.
+func (v *View) Epoch() object.Epoch { return v.epoch }
 
 // ProxiesIn lists a region's proxies, oldest first.
 func (v *View) ProxiesIn(region RegionID) []object.ProxyID { return v.proxies[region] }

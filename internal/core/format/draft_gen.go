@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "4f94819b9286aa96"
+const goldenDigest = "35c0a511c9beddcd"

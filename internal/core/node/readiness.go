@@ -93,6 +93,14 @@ func (r readiness) vetRegion(key object.Key) *object.Outcome {
 	return nil
 }
 
+// vetEpoch refuses an ID from an epoch that this proxy has not reached, or returns nil.
+func (r readiness) vetEpoch(epoch object.Epoch) *object.Outcome {
+	if epoch == 0 || epoch <= r.view.Epoch() {
+		return nil
+	}
+	return refusal(object.Unavailable, "this proxy has not heard of epoch %d. If no proxy has, the operation ID was made for another cluster", epoch)
+}
+
 // vetDate refuses an operation whose ID is dated in the future, or returns nil.
 //
 // Clients do not retry Invalid, so that is said only if the client's clock is surely at fault.

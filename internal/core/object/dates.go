@@ -16,6 +16,8 @@ import (
 type Dates struct {
 	Through Millis
 	Later   []Span // ascending and apart; never changed in place
+	// Epoch is set by a recovery. The set then also stands for every ID of an earlier epoch, whatever its date.
+	Epoch Epoch `since:"2"`
 }
 
 // Span is the times from First to Last, both included.
@@ -43,7 +45,7 @@ func (d Dates) Last() Millis {
 
 // Equal reports whether two sets are the same.
 func (d Dates) Equal(other Dates) bool {
-	return d.Through == other.Through && slices.Equal(d.Later, other.Later)
+	return d.Through == other.Through && d.Epoch == other.Epoch && slices.Equal(d.Later, other.Later)
 }
 
 // Covers reports whether the set has all of another.
@@ -52,14 +54,14 @@ func (d Dates) Covers(other Dates) bool { return d.Union(other, 0).Equal(d.Union
 // With returns the set with a span added. Past is a time that is known to have come.
 func (d Dates) With(span Span, past Millis) Dates {
 	if len(d.Later) == 0 && span.First <= past {
-		return Dates{Through: max(d.Through, span.Last)}
+		return Dates{Through: max(d.Through, span.Last), Epoch: d.Epoch}
 	}
 	return d.Union(Dates{Later: []Span{span}}, past)
 }
 
 // Union returns a set with all of two. Past is a time that is known to have come.
 func (d Dates) Union(other Dates, past Millis) Dates {
-	sum := Dates{Through: max(d.Through, other.Through)}
+	sum := Dates{Through: max(d.Through, other.Through), Epoch: max(d.Epoch, other.Epoch)}
 	spans := slices.Concat(d.Later, other.Later)
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.First, b.First) })
 	for _, span := range spans {

@@ -371,75 +371,6 @@ func (z Context) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Dates) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, int64(z.Through))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
-	for za0001 := range z.Later {
-		o, err = z.Later[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Later", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Dates) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 int64
-		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Through")
-			return
-		}
-		z.Through = Millis(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Later")
-		return
-	}
-	if cap(z.Later) >= int(zb0003) {
-		z.Later = (z.Later)[:zb0003]
-	} else {
-		z.Later = make([]Span, zb0003)
-	}
-	for za0001 := range z.Later {
-		bts, err = z.Later[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Later", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Dates) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Later {
-		s += z.Later[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Digests) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -498,6 +429,34 @@ func (z *Digests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Digests) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Of) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Epoch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Epoch(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Epoch) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -1081,290 +1040,6 @@ func (z *OpID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OpID) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Operation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
-	o = msgp.AppendBytes(o, (z.ID)[:])
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0002 := range z.Keys {
-		o = msgp.AppendString(o, string(z.Keys[za0002]))
-	}
-	o = msgp.AppendUint8(o, z.Writes)
-	if z.Call == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Call.Module)
-		o = msgp.AppendString(o, z.Call.Function)
-		o = msgp.AppendBytes(o, z.Call.Args)
-	}
-	if z.Txn == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Txn.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Txn")
-			return
-		}
-	}
-	if z.Step == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Step.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Step")
-			return
-		}
-	}
-	o = msgp.AppendUint32(o, uint32(z.Caller))
-	o = msgp.AppendInt64(o, int64(z.Arrived))
-	if z.User == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.User.Subject)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.User.Claims)))
-		for za0003 := range z.User.Claims {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendString(o, z.User.Claims[za0003].Name)
-			o = msgp.AppendString(o, z.User.Claims[za0003].Value)
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if cap(z.Keys) >= int(zb0002) {
-		z.Keys = (z.Keys)[:zb0002]
-	} else {
-		z.Keys = make([]Key, zb0002)
-	}
-	for za0002 := range z.Keys {
-		{
-			var zb0003 string
-			zb0003, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0002)
-				return
-			}
-			z.Keys[za0002] = Key(zb0003)
-		}
-	}
-	z.Writes, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Writes")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Call = nil
-	} else {
-		if z.Call == nil {
-			z.Call = new(Call)
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call")
-			return
-		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		z.Call.Module, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "Module")
-			return
-		}
-		z.Call.Function, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "Function")
-			return
-		}
-		z.Call.Args, bts, err = msgp.ReadBytesBytes(bts, z.Call.Args)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "Args")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Txn = nil
-	} else {
-		if z.Txn == nil {
-			z.Txn = new(Txn)
-		}
-		bts, err = z.Txn.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Txn")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Step = nil
-	} else {
-		if z.Step == nil {
-			z.Step = new(Step)
-		}
-		bts, err = z.Step.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Step")
-			return
-		}
-	}
-	{
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Caller")
-			return
-		}
-		z.Caller = Caller(zb0005)
-	}
-	{
-		var zb0006 int64
-		zb0006, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Arrived")
-			return
-		}
-		z.Arrived = Millis(zb0006)
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.User = nil
-	} else {
-		if z.User == nil {
-			z.User = new(User)
-		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "User")
-			return
-		}
-		if zb0007 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
-			return
-		}
-		z.User.Subject, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "User", "Subject")
-			return
-		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "User", "Claims")
-			return
-		}
-		if cap(z.User.Claims) >= int(zb0008) {
-			z.User.Claims = (z.User.Claims)[:zb0008]
-		} else {
-			z.User.Claims = make([]Claim, zb0008)
-		}
-		for za0003 := range z.User.Claims {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "User", "Claims", za0003)
-				return
-			}
-			if zb0009 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0009}
-				return
-			}
-			z.User.Claims[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "User", "Claims", za0003, "Name")
-				return
-			}
-			z.User.Claims[za0003].Value, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "User", "Claims", za0003, "Value")
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Operation) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Keys {
-		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
-	}
-	s += msgp.Uint8Size
-	if z.Call == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.Call.Module) + msgp.StringPrefixSize + len(z.Call.Function) + msgp.BytesPrefixSize + len(z.Call.Args)
-	}
-	if z.Txn == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Txn.Msgsize()
-	}
-	if z.Step == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Step.Msgsize()
-	}
-	s += msgp.Uint32Size + msgp.Int64Size
-	if z.User == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.User.Subject) + msgp.ArrayHeaderSize
-		for za0003 := range z.User.Claims {
-			s += 1 + msgp.StringPrefixSize + len(z.User.Claims[za0003].Name) + msgp.StringPrefixSize + len(z.User.Claims[za0003].Value)
-		}
-	}
 	return
 }
 
@@ -2380,3 +2055,785 @@ func (z Version) Msgsize() (s int) {
 	s = msgp.Uint64Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstDates) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, int64(z.Through))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+	for za0001 := range z.Later {
+		o, err = z.Later[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Later", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstDates) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = Millis(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Later")
+		return
+	}
+	if cap(z.Later) >= int(zb0003) {
+		z.Later = (z.Later)[:zb0003]
+	} else {
+		z.Later = make([]Span, zb0003)
+	}
+	for za0001 := range z.Later {
+		bts, err = z.Later[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Later", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstDates) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Later {
+		s += z.Later[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstOperation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o = msgp.AppendString(o, string(z.Keys[za0002]))
+	}
+	o = msgp.AppendUint8(o, z.Writes)
+	if z.Call == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Call.Module)
+		o = msgp.AppendString(o, z.Call.Function)
+		o = msgp.AppendBytes(o, z.Call.Args)
+	}
+	if z.Txn == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Txn.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Txn")
+			return
+		}
+	}
+	if z.Step == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Step.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, uint32(z.Caller))
+	o = msgp.AppendInt64(o, int64(z.Arrived))
+	if z.User == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.User.Subject)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.User.Claims)))
+		for za0003 := range z.User.Claims {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendString(o, z.User.Claims[za0003].Name)
+			o = msgp.AppendString(o, z.User.Claims[za0003].Value)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstOperation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0002) {
+		z.Keys = (z.Keys)[:zb0002]
+	} else {
+		z.Keys = make([]Key, zb0002)
+	}
+	for za0002 := range z.Keys {
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0002)
+				return
+			}
+			z.Keys[za0002] = Key(zb0003)
+		}
+	}
+	z.Writes, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Writes")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Call = nil
+	} else {
+		if z.Call == nil {
+			z.Call = new(Call)
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+			return
+		}
+		z.Call.Module, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Module")
+			return
+		}
+		z.Call.Function, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Function")
+			return
+		}
+		z.Call.Args, bts, err = msgp.ReadBytesBytes(bts, z.Call.Args)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Args")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Txn = nil
+	} else {
+		if z.Txn == nil {
+			z.Txn = new(Txn)
+		}
+		bts, err = z.Txn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txn")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Step = nil
+	} else {
+		if z.Step == nil {
+			z.Step = new(Step)
+		}
+		bts, err = z.Step.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+	}
+	{
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Caller")
+			return
+		}
+		z.Caller = Caller(zb0005)
+	}
+	{
+		var zb0006 int64
+		zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrived")
+			return
+		}
+		z.Arrived = Millis(zb0006)
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.User = nil
+	} else {
+		if z.User == nil {
+			z.User = new(User)
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User")
+			return
+		}
+		if zb0007 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+			return
+		}
+		z.User.Subject, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User", "Subject")
+			return
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User", "Claims")
+			return
+		}
+		if cap(z.User.Claims) >= int(zb0008) {
+			z.User.Claims = (z.User.Claims)[:zb0008]
+		} else {
+			z.User.Claims = make([]Claim, zb0008)
+		}
+		for za0003 := range z.User.Claims {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003)
+				return
+			}
+			if zb0009 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+				return
+			}
+			z.User.Claims[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003, "Name")
+				return
+			}
+			z.User.Claims[za0003].Value, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003, "Value")
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstOperation) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
+	}
+	s += msgp.Uint8Size
+	if z.Call == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Call.Module) + msgp.StringPrefixSize + len(z.Call.Function) + msgp.BytesPrefixSize + len(z.Call.Args)
+	}
+	if z.Txn == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Txn.Msgsize()
+	}
+	if z.Step == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Step.Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.Int64Size
+	if z.User == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.User.Subject) + msgp.ArrayHeaderSize
+		for za0003 := range z.User.Claims {
+			s += 1 + msgp.StringPrefixSize + len(z.User.Claims[za0003].Name) + msgp.StringPrefixSize + len(z.User.Claims[za0003].Value)
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since2Dates) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, int64(z.Through))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+	for za0001 := range z.Later {
+		o, err = z.Later[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Later", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since2Dates) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = Millis(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Later")
+		return
+	}
+	if cap(z.Later) >= int(zb0003) {
+		z.Later = (z.Later)[:zb0003]
+	} else {
+		z.Later = make([]Span, zb0003)
+	}
+	for za0001 := range z.Later {
+		bts, err = z.Later[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Later", za0001)
+			return
+		}
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		z.Epoch = Epoch(zb0004)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since2Dates) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Later {
+		s += z.Later[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since2Operation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 10
+	o = append(o, 0x9a)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o = msgp.AppendString(o, string(z.Keys[za0002]))
+	}
+	o = msgp.AppendUint8(o, z.Writes)
+	if z.Call == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Call.Module)
+		o = msgp.AppendString(o, z.Call.Function)
+		o = msgp.AppendBytes(o, z.Call.Args)
+	}
+	if z.Txn == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Txn.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Txn")
+			return
+		}
+	}
+	if z.Step == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Step.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, uint32(z.Caller))
+	o = msgp.AppendInt64(o, int64(z.Arrived))
+	if z.User == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.User.Subject)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.User.Claims)))
+		for za0003 := range z.User.Claims {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendString(o, z.User.Claims[za0003].Name)
+			o = msgp.AppendString(o, z.User.Claims[za0003].Value)
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since2Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0002) {
+		z.Keys = (z.Keys)[:zb0002]
+	} else {
+		z.Keys = make([]Key, zb0002)
+	}
+	for za0002 := range z.Keys {
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0002)
+				return
+			}
+			z.Keys[za0002] = Key(zb0003)
+		}
+	}
+	z.Writes, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Writes")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Call = nil
+	} else {
+		if z.Call == nil {
+			z.Call = new(Call)
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+			return
+		}
+		z.Call.Module, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Module")
+			return
+		}
+		z.Call.Function, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Function")
+			return
+		}
+		z.Call.Args, bts, err = msgp.ReadBytesBytes(bts, z.Call.Args)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Args")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Txn = nil
+	} else {
+		if z.Txn == nil {
+			z.Txn = new(Txn)
+		}
+		bts, err = z.Txn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txn")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Step = nil
+	} else {
+		if z.Step == nil {
+			z.Step = new(Step)
+		}
+		bts, err = z.Step.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+	}
+	{
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Caller")
+			return
+		}
+		z.Caller = Caller(zb0005)
+	}
+	{
+		var zb0006 int64
+		zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrived")
+			return
+		}
+		z.Arrived = Millis(zb0006)
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.User = nil
+	} else {
+		if z.User == nil {
+			z.User = new(User)
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User")
+			return
+		}
+		if zb0007 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+			return
+		}
+		z.User.Subject, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User", "Subject")
+			return
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "User", "Claims")
+			return
+		}
+		if cap(z.User.Claims) >= int(zb0008) {
+			z.User.Claims = (z.User.Claims)[:zb0008]
+		} else {
+			z.User.Claims = make([]Claim, zb0008)
+		}
+		for za0003 := range z.User.Claims {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003)
+				return
+			}
+			if zb0009 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+				return
+			}
+			z.User.Claims[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003, "Name")
+				return
+			}
+			z.User.Claims[za0003].Value, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "User", "Claims", za0003, "Value")
+				return
+			}
+		}
+	}
+	{
+		var zb0010 uint64
+		zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		z.Epoch = Epoch(zb0010)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since2Operation) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
+	}
+	s += msgp.Uint8Size
+	if z.Call == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Call.Module) + msgp.StringPrefixSize + len(z.Call.Function) + msgp.BytesPrefixSize + len(z.Call.Args)
+	}
+	if z.Txn == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Txn.Msgsize()
+	}
+	if z.Step == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Step.Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.Int64Size
+	if z.User == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.User.Subject) + msgp.ArrayHeaderSize
+		for za0003 := range z.User.Claims {
+			s += 1 + msgp.StringPrefixSize + len(z.User.Claims[za0003].Name) + msgp.StringPrefixSize + len(z.User.Claims[za0003].Value)
+		}
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// The shapes of Dates.
+type (
+	firstDates  Dates
+	since2Dates Dates
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Dates) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Epoch == (Dates{}).Epoch {
+		return (*firstDates)(z).MarshalMsg(b)
+	}
+	return (*since2Dates)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Dates) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 2 {
+		z.Epoch = (Dates{}).Epoch
+		return (*firstDates)(z).UnmarshalMsg(b)
+	}
+	return (*since2Dates)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Dates) Msgsize() int { return (*since2Dates)(z).Msgsize() }
+
+// The shapes of Operation.
+type (
+	firstOperation  Operation
+	since2Operation Operation
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Operation) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Epoch == (Operation{}).Epoch {
+		return (*firstOperation)(z).MarshalMsg(b)
+	}
+	return (*since2Operation)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Operation) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 9 {
+		z.Epoch = (Operation{}).Epoch
+		return (*firstOperation)(z).UnmarshalMsg(b)
+	}
+	return (*since2Operation)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Operation) Msgsize() int { return (*since2Operation)(z).Msgsize() }

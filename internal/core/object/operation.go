@@ -24,6 +24,8 @@ type Operation struct {
 	Arrived Millis
 	// User is nil for a service token, which the API has checked.
 	User *User
+	// Epoch is part of the ID's text.
+	Epoch Epoch `since:"2"`
 	// Priority is the highest that the caller asks for. Its origin goes by the lower of this and the procedure's.
 	Priority Priority `msg:"-"`
 	// Traced asks the origin for a trace of this attempt. It is not encoded, so a retry is the same request without it.
@@ -81,6 +83,7 @@ func (op *Operation) Fingerprint() Fingerprint {
 	anonymous := *op
 	anonymous.Caller = 0
 	anonymous.Arrived = 0
+	anonymous.Epoch = 0
 	if op.User != nil {
 		anonymous.User = &User{Subject: op.User.Subject}
 	}

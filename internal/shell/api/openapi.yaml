@@ -881,6 +881,7 @@ paths:
                   properties:
                     through: {type: integer}
                     later: {type: array, items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}}
+                    epoch: {type: string, pattern: "^[0-9]+$", description: "If the cluster had recovered a shelf: IDs of earlier epochs get 410 too."}
                 regions: {type: array, items: {type: string}, description: Those that keys may name.}
                 setup: {$ref: "#/components/schemas/Setup"}
       responses: &restore
