@@ -214,9 +214,36 @@ coverage:
 rotation:
 	FLETCH_ROTATION=1 go test -C test -count 1 ./e2e -run 'Rotation|StolenAndLostKey'
 
-# Upgrades a loaded cluster to a build with other formats, and back. FROM=PROGRAM starts from an earlier release.
-upgrade:
-	go test -C test -count 1 -timeout 30m -v ./e2e -run '^TestUpgrade' -upgrade $(if $(FROM),-upgrade-from $(abspath $(FROM)))
+# The commit of the last release. Any commit's source and program are unpacked and built from the history, in a folder that searches skip.
+LAST_RELEASE ?= 1261a67a
+OLD := bin/.old/$(LAST_RELEASE)
+.PHONY: old-clients keep next-release
+
+bin/.old/%/fletch:
+	rm -rf $(@D) && mkdir -p $(@D)
+	git archive $* go.mod go.sum client clients cmd examples internal library | tar -x -C $(@D)
+	go build -C $(@D) -buildvcs=false -ldflags '-X main.stamp=$*' -o fletch ./cmd/fletch
+
+# Upgrades a loaded cluster from the last release, and back. Then that release's command line works new proxies.
+upgrade: $(OLD)/fletch
+	go test -C test -count 1 -timeout 15m -v ./e2e -run '^TestUpgradeUnderLoad|^TestTheLastRelease' -release $(abspath $<)
+
+# The last release's clients pass their own tests against this tree's proxies. The Go tests build the module above them, so they are pointed here.
+old-clients: build $(OLD)/fletch
+	git show $(LAST_RELEASE):client/cluster_test.go | sed 's|"-C", "\.\."|"-C", "$(CURDIR)"|' >$(OLD)/client/cluster_test.go
+	grep -qF '$(CURDIR)' $(OLD)/client/cluster_test.go
+	go test -C $(OLD)/client -count 1 -run '^Example' .
+	cd $(OLD)/clients/typescript && { npm ls >/dev/null 2>&1 || npm ci; } && npm run build && \
+		FLETCH_BINARY=$(CURDIR)/bin/fletch node --test dist/test/cluster.test.js dist/test/browser.test.js
+	cd $(OLD)/clients/python && FLETCH_BINARY=$(CURDIR)/bin/fletch python3 -B -m unittest tests.test_cluster
+
+# Keeps data folders and a backup that the last release writes, for test/e2e/kept_test.go. PORT is the first of 20 that no kept data has.
+keep: $(OLD)/fletch
+	go test -C test -count 1 ./e2e -run '^TestKeepTheData' -keep $(abspath $<) -keep-port $(PORT) $(KEEP_FLAGS)
+
+# Makes up the release after this one by the recipe in CONTRIBUTING.md, upgrades to it, and checks that slips in that recipe are noticed.
+next-release:
+	go test -C test -count 1 -timeout 30m -v ./e2e -run '^TestUpgrade(ToTheNext|InTheSim|ByTheRecipe)' -next-release
 
 # Breaks each rule of the design in turn, and demands that a test notices. See test/mutation/README.md.
 mutation:

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"go/parser"
 	"go/token"
@@ -8,11 +9,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/dev"
 )
 
 // An upgrade needs two releases. The second is made here, from a copy of the source, by the recipe
@@ -20,6 +21,14 @@ import (
 // and is in nearly every message, entry, snapshot and parcel.
 
 const next = format.Newest + 1
+
+var playNextRelease = flag.Bool("next-release", false, "run the tests that build a made-up next release, which take minutes")
+
+func needsNextRelease(t *testing.T) {
+	if !*playNextRelease {
+		t.Skip("`make next-release` runs this")
+	}
+}
 
 // edit puts text after the one match of a pattern in a file. NEXT stands for the new version.
 type edit struct {
@@ -36,7 +45,11 @@ const endOfFile = `\z`
 
 var nextVersion = edit{"format/format.go", `\tNewest +Version = `, "1 + "}
 
+// released makes a release of this tree.
+var released = edit{"format/format.go", `\tReleased +Version = `, "NEXT - 1 // "}
+
 var nextRelease = []edit{
+	released,
 	nextVersion,
 
 	// A field of a write, and one of an object. They go into logs, snapshots and parcels.
@@ -170,9 +183,33 @@ func (dir tree) build(t *testing.T) (program string) {
 	return filepath.Join(string(dir), "fletch")
 }
 
+func TestUpgradeToTheNextReleaseFailsNoOperation(t *testing.T) {
+	needsNextRelease(t)
+	u := &upgrade{old: releaseOf(t, newTree(t, released).build(t)), new: releaseOf(t, newTree(t, nextRelease...).build(t))}
+	u.play(t, func() {
+		t.Log("old code that claims the new version can read neither the disk nor the wire")
+		u.proveThatFormatsDiffer(u.Processes()[0])
+	})
+}
+
+// proveThatFormatsDiffer is the control. Without it, the two releases might differ only in a number.
+func (u *upgrade) proveThatFormatsDiffer(p *dev.Process) {
+	impostor := newTree(u.t, released, nextVersion).build(u.t)
+	check(u.t, p.Terminate(within(u.t)))
+	u.expectExit(impostor, p, "msgp: wanted array of size")
+	check(u.t, p.Wipe())
+	check(u.t, p.Start())
+	eventually(u.t, func() error {
+		if log := p.LogTail(); !strings.Contains(log, "wire: decoding") {
+			return fmt.Errorf("%s says:\n%s", p.Name, log)
+		}
+		return nil
+	})
+}
+
 // The simulator plays the next release's code, and must notice each place that forgets the cluster version.
 func TestUpgradeInTheSimulatorNoticesANewFormatThatIsUsedTooEarly(t *testing.T) {
-	needsFlag(t)
+	needsNextRelease(t)
 	dir := newTree(t, nextRelease...)
 	simulate := []string{"go", "test", "./internal/sim", "-run", "TestUpgradesUnderFaults"}
 	dir.must(t, simulate...)
@@ -197,10 +234,11 @@ func TestUpgradeInTheSimulatorNoticesANewFormatThatIsUsedTooEarly(t *testing.T) 
 }
 
 func TestUpgradeByTheRecipeLeavesTheOldGoldenFilesAlone(t *testing.T) {
-	needsFlag(t)
-	released := edit{"format/format.go", `\tReleased +Version = `, "NEXT - 1 // "}
-	dir := newTree(t, append(slices.Clone(nextRelease), released)...)
+	needsNextRelease(t)
+	dir := newTree(t, released)
 	dir.must(t, "make", "golden")
+	dir.write(t, edited(t, nextRelease...))
+	dir.must(t, "make", "generate", "golden")
 	if output, _ := dir.run(t, "grep", "-l", "WrittenAt", fmt.Sprintf("internal/golden/testdata/%d/messages.txt", next)); output == "" {
 		t.Error("the new version's golden files lack its fields")
 	}

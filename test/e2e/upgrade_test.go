@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -14,15 +16,13 @@ import (
 	"github.com/halden-market/fletch/internal/dev"
 )
 
-var (
-	upgrades    = flag.Bool("upgrade", false, "run the tests that build other releases, which take minutes")
-	upgradeFrom = flag.String("upgrade-from", "", "the `program` of an earlier release, to upgrade from in place of this one")
-)
+var lastRelease = flag.String("release", "", "the `program` of the last release, for the tests that upgrade from it")
 
-func needsFlag(t *testing.T) {
-	if !*upgrades {
+func needsRelease(t *testing.T) release {
+	if *lastRelease == "" {
 		t.Skip("`make upgrade` runs this")
 	}
+	return releaseOf(t, *lastRelease)
 }
 
 // release is a fletch program.
@@ -40,6 +40,22 @@ func releaseOf(t *testing.T, program string) release {
 	return r
 }
 
+// found has a release's own `fletch dev` create a cluster, so that no other code has written to its folders, and resumes that.
+func (r release) found(t *testing.T, options dev.Options, flags ...string) *cluster {
+	t.Helper()
+	options.Dir, options.Binary = folder(t), r.program
+	line := fmt.Sprintf("dev --regions %d --proxies %d --port %d --dir %s", options.Regions, options.Proxies, options.FirstPort, options.Dir)
+	founder := exec.CommandContext(within(t), r.program, append(strings.Fields(line), flags...)...)
+	founder.Stderr, founder.SysProcAttr = os.Stderr, dev.Tether()
+	check(t, founder.Start())
+	eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(options.Dir, "cluster.json"))
+		return err
+	})
+	check(t, errors.Join(founder.Process.Signal(os.Interrupt), founder.Wait()))
+	return start(t, options)
+}
+
 // upgrade is a cluster under load, and its operator's two releases.
 type upgrade struct {
 	*load
@@ -47,17 +63,16 @@ type upgrade struct {
 }
 
 func TestUpgradeUnderLoadAndBackFailsNoOperation(t *testing.T) {
-	needsFlag(t)
-	u := &upgrade{}
-	if *upgradeFrom == "" {
-		u.old, u.new = releaseOf(t, binary), releaseOf(t, newTree(t, nextRelease...).build(t))
-	} else {
-		u.old, u.new = releaseOf(t, *upgradeFrom), releaseOf(t, binary)
-	}
+	u := &upgrade{old: needsRelease(t), new: releaseOf(t, binary)}
+	u.play(t, func() {})
+}
+
+// play follows docs/operations.md, with faults on the way. It calls atTheEnd while the upgraded cluster still runs.
+func (u *upgrade) play(t *testing.T, atTheEnd func()) {
 	if u.new.Newest <= u.old.Newest {
 		t.Fatalf("the releases have the versions %d and %d", u.old.Newest, u.new.Newest)
 	}
-	c := start(t, dev.Options{Regions: 3, Proxies: 3, Binary: u.old.program, ClusterVersion: u.old.Newest})
+	c := u.old.found(t, dev.Options{Regions: 3, Proxies: 3})
 	u.load = c.load()
 	payments, all := c.ledger(), c.Processes()
 	raise := fmt.Sprint("raise-version ", u.new.Newest)
@@ -82,6 +97,9 @@ func TestUpgradeUnderLoadAndBackFailsNoOperation(t *testing.T) {
 	u.roll(u.new, all[1], all[3], all[5], all[7])
 	u.roll(u.old, all...)
 	u.roll(u.new, all...)
+	lastBackup := filepath.Join(t.TempDir(), "last")
+	u.types(u.new, "backup "+lastBackup, 0, "")
+	u.types(u.new, "status", 0, fmt.Sprint("Every proxy supports version ", u.new.Newest))
 
 	t.Log("the version rises, but not while a proxy is down")
 	p := all[7]
@@ -107,26 +125,54 @@ func TestUpgradeUnderLoadAndBackFailsNoOperation(t *testing.T) {
 	payments.finish()
 	u.finish()
 
-	if *upgradeFrom == "" {
-		t.Log("old code that claims the new version can read neither the disk nor the wire")
-		u.proveThatFormatsDiffer(all[0])
-	}
+	atTheEnd()
 	c.Stop()
 
-	t.Log("the old release's backup is restored by the new one")
-	u.cluster = start(t, dev.Options{Regions: 3, Proxies: 2, NoDelays: true, Binary: u.new.program, ClusterVersion: u.old.Newest})
-	u.types(u.new, raise, 0, "")
-	u.types(u.new, "restore "+oldBackup, 0, "restored")
-	u.types(u.new, "get "+total, 0, "")
+	t.Log("the old release's backup is restored by the new one, and the backup from before the rise by the old one")
+	u.restore(u.new, oldBackup)
+	u.restore(u.old, lastBackup)
 }
 
-// roll restarts proxies as docs/operations.md says.
+// restore fills a new cluster of a release, and finds in it a moment of the load: its counts add up to its total.
+func (u *upgrade) restore(r release, backup string) {
+	u.cluster = r.found(u.t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
+	defer u.Stop()
+	u.types(r, "restore "+backup, 0, "restored")
+	var sum int64
+	for _, w := range u.workers {
+		count, err := strconv.ParseInt(u.types(r, "get "+w.key, 0, ""), 10, 64)
+		check(u.t, err)
+		sum += count
+	}
+	if got := u.types(r, "get "+total, 0, ""); got != fmt.Sprint(sum) {
+		u.t.Errorf("the restored counts add up to %d, and their total is %s", sum, got)
+	}
+}
+
+// roll restarts proxies by the three steps of docs/operations.md.
 func (u *upgrade) roll(to release, proxies ...*dev.Process) {
 	u.t.Helper()
 	for _, p := range proxies {
+		operator := u.terminal(p.Name, u.Token)
+		operator.program = p.Argv[0]
+		operator.types("safe-to-stop", 0, "")
 		check(u.t, p.Terminate(within(u.t)))
-		u.startWith(to.program, p)
+		p.Argv[0] = to.program
+		check(u.t, p.Start())
+		eventually(u.t, func() error { return u.isWhole(to, p) })
+		u.progress()
 	}
+}
+
+// isWhole asks a proxy for the words that the operator waits for.
+func (u *upgrade) isWhole(r release, p *dev.Process) error {
+	status := exec.CommandContext(within(u.t), r.program, "status")
+	status.Env = append(os.Environ(), u.terminal(p.Name, u.Token).env...)
+	output, err := status.CombinedOutput()
+	if err != nil || !strings.HasSuffix(string(output), "Every shelf has its holder and all its voters.\n") {
+		return fmt.Errorf("the status at %s is (%v):\n%s", p.Name, err, output)
+	}
+	return nil
 }
 
 func (u *upgrade) startWith(program string, p *dev.Process) {
@@ -164,19 +210,4 @@ func (u *upgrade) says(text string) error {
 		return fmt.Errorf("the status lacks %q:\n%s", text, status)
 	}
 	return nil
-}
-
-// proveThatFormatsDiffer is the control. Without it, the two releases might differ only in a number.
-func (u *upgrade) proveThatFormatsDiffer(p *dev.Process) {
-	impostor := newTree(u.t, nextVersion).build(u.t)
-	check(u.t, p.Terminate(within(u.t)))
-	u.expectExit(impostor, p, "msgp: wanted array of size")
-	check(u.t, p.Wipe())
-	check(u.t, p.Start())
-	eventually(u.t, func() error {
-		if log := p.LogTail(); !strings.Contains(log, "wire: decoding") {
-			return fmt.Errorf("%s says:\n%s", p.Name, log)
-		}
-		return nil
-	})
 }

@@ -1,0 +1,304 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/shell/raftlog"
+)
+
+// Each folder of keptFolder has what the real program of one commit wrote, and is never made again. See keep_test.go.
+const (
+	keptFolder  = "testdata/kept"
+	keptFile    = "expected.json"
+	foldersFile = "folders.tar.gz"
+
+	keptOrders = 3
+	keptOrigin = "https://shop.example"
+	usersCart  = "cart/kept::ann"
+	century    = 100 * 365 * 24 * time.Hour
+)
+
+// kept is what an earlier build was told and answered.
+type kept struct {
+	// FirstPort and those after it are in the atlas: the proxies' and the warehouse's.
+	FirstPort             int
+	Reader, Revoked, User string // tokens
+	Secret                string // the warehouse's
+	Objects               []client.Object
+	Receipts              []exchange
+}
+
+// exchange is a write and its answer.
+type exchange struct {
+	ID, Method, Path, Body string
+	ByUser                 bool
+	Status                 int
+	Answer                 json.RawMessage
+}
+
+func (k *kept) shape() dev.Options {
+	settings := atlas.DefaultSettings()
+	settings.Placement, settings.Receipts = pulling().Placement, century
+	return dev.Options{Regions: 3, Proxies: 1, NoDelays: true, FirstPort: k.FirstPort, Settings: settings}
+}
+
+func (k *kept) warehouseAddr() string { return fmt.Sprint("127.0.0.1:", k.FirstPort+19) }
+
+// serveWarehouse also waits until no other run of these tests on this machine has the ports.
+func (k *kept) serveWarehouse(t *testing.T, handler http.Handler) {
+	var listener net.Listener
+	eventually(t, func() (err error) {
+		listener, err = net.Listen("tcp", k.warehouseAddr())
+		return err
+	})
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: longestWait}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+}
+
+// heir is a cluster of this build that has been given kept data.
+type heir struct {
+	*cluster
+	kept
+	dir      string
+	api      *client.Client
+	messages *warehouse
+}
+
+func newHeir(t *testing.T, commit string) *heir {
+	h := &heir{dir: filepath.Join(keptFolder, commit)}
+	text, err := os.ReadFile(filepath.Join(h.dir, keptFile))
+	check(t, err)
+	check(t, json.Unmarshal(text, &h.kept))
+	h.messages = &warehouse{seen: map[string]bool{}, taken: map[string]int{}}
+	h.messages.verifier, err = standardwebhooks.NewWebhook(h.Secret)
+	check(t, err)
+	return h
+}
+
+func (h *heir) start(t *testing.T, options dev.Options) {
+	h.serveWarehouse(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h.messages.mu.Lock()
+		h.messages.seen[r.Header.Get("Webhook-Id")] = true // the earlier build has had its refusal
+		h.messages.mu.Unlock()
+		h.messages.ServeHTTP(w, r)
+	}))
+	h.cluster = start(t, options)
+	h.api = h.at("seoul-1")
+}
+
+func (h *heir) unpack(t *testing.T) (dir string) {
+	dir = folder(t)
+	tree(".").must(t, "tar", "-xzf", filepath.Join(h.dir, foldersFile), "-C", dir)
+	return dir
+}
+
+func TestTheFirstReleasesFoldersStillServe(t *testing.T) {
+	t.Parallel()
+	h := newHeir(t, "1261a67a")
+	options := h.shape()
+	options.Dir = h.unpack(t)
+	h.start(t, options)
+	h.expectFollowUpsToRun()
+	h.expectAccess()
+	h.expectReceipts()
+	h.expectObjects(true)
+	earlier, err := h.api.Module(within(t), "kept", 1)
+	if err != nil || !strings.HasSuffix(earlier.Source, "pass\n") {
+		t.Errorf("the module's first version is %q (%v)", earlier.Source, err)
+	}
+
+	t.Log("the version rises, and all start again from disks that both builds have written to")
+	eventually(t, func() error {
+		if status := h.admin().types("status", 0, ""); !strings.Contains(status, "Every proxy supports version") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	h.admin().types(fmt.Sprint("raise-version ", format.Newest), 0, "The cluster is at version")
+	h.Stop()
+	h.cluster = start(t, options)
+	h.api = h.at("osaka-1")
+	h.expectAccess()
+	h.expectReceipts()
+	h.expectObjects(true)
+	h.expectNewWrites()
+}
+
+func TestEarlierBuildsBackupsStillRestore(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"52a7f88", "1261a67a"} {
+		h := newHeir(t, commit)
+		h.start(t, dev.Options{Regions: 3, Proxies: 2, NoDelays: true})
+		h.admin().types("restore "+filepath.Join(h.dir, "backup"), 0, "restored")
+		h.expectFollowUpsToRun()
+		h.expectAccess()
+		for _, e := range h.Receipts {
+			if got := h.repeat(e); got.status != http.StatusGone {
+				t.Errorf("a backup has no receipts, and the repeat of %s %s gets %d %s", e.Method, e.Path, got.status, got.body)
+			}
+		}
+		h.expectObjects(false)
+		h.expectNewWrites()
+		h.Stop()
+	}
+}
+
+// expectObjects compares every object. A restore gives them new versions.
+func (h *heir) expectObjects(withVersions bool) {
+	describe := func(o client.Object) string {
+		if withVersions {
+			return fmt.Sprintf("%s at version %d", o.Value, o.Version)
+		}
+		return string(o.Value)
+	}
+	want := map[string]string{}
+	for _, o := range h.Objects {
+		want[o.Key] = describe(o)
+	}
+	for o, err := range h.api.Objects(within(h.t), "") {
+		check(h.t, err)
+		if got := describe(o); got != want[o.Key] && o.Key != "followed" {
+			h.t.Errorf("%s is %s, and was %q", o.Key, got, want[o.Key])
+		}
+		delete(want, o.Key)
+	}
+	if len(want) > 0 {
+		h.t.Errorf("these are gone: %v", slices.Sorted(maps.Keys(want)))
+	}
+	expect(h.t, h.api, "followed", strconv.Itoa(keptOrders))
+}
+
+// expectNewWrites changes every object, so none is stuck in a parcel.
+func (h *heir) expectNewWrites() {
+	result, err := h.api.Call(within(h.t), "kept.count", client.Call{Write: []string{"counter@seoul"}})
+	if err != nil || string(result.Result) != "71" {
+		h.t.Errorf("the next count is %s (%v)", result.Result, err)
+	}
+	for objects := range slices.Chunk(h.Objects, object.MaxKeys) {
+		txn := client.Txn{}
+		for _, o := range objects {
+			txn.Delete = append(txn.Delete, o.Key)
+		}
+		_, err := h.api.Txn(within(h.t), txn)
+		check(h.t, err)
+	}
+}
+
+func (h *heir) expectFollowUpsToRun() {
+	eventually(h.t, func() error { return countFollowUps(h.t, h.api, client.Pending, 0) })
+	eventually(h.t, func() error { return countFollowUps(h.t, h.api, client.Failed, keptOrders) })
+	h.messages.mu.Lock()
+	defer h.messages.mu.Unlock()
+	if orders := slices.Sorted(maps.Values(h.messages.taken)); !slices.Equal(orders, []int{0, 1, 2}) {
+		h.t.Errorf("the warehouse has the orders %v", orders)
+	}
+}
+
+func countFollowUps(t *testing.T, api *client.Client, state client.FollowUpState, want int) error {
+	page, err := api.ListFollowUps(within(t), state, "", 100)
+	if err != nil || len(page.FollowUps) != want {
+		return fmt.Errorf("%d follow-ups should be %s, and these are (%v): %+v", want, state, err, page.FollowUps)
+	}
+	return nil
+}
+
+func (h *heir) expectAccess() {
+	for _, try := range []struct {
+		token, key string
+		status     int
+	}{
+		{h.Reader, "seat/0", http.StatusOK},
+		{h.Reader, "price", http.StatusForbidden},
+		{h.Revoked, "seat/0", http.StatusUnauthorized},
+		{h.User, usersCart, http.StatusOK},
+		{h.User, "seat/0", http.StatusForbidden},
+	} {
+		if got := h.ask(try.token, "GET", "/v1/objects/"+try.key, ""); got.status != try.status {
+			h.t.Errorf("reading %s gets %d, not %d: %s", try.key, got.status, try.status, got.body)
+		}
+	}
+	if origins, err := h.api.Origins(within(h.t)); !slices.Contains(origins, keptOrigin) {
+		h.t.Errorf("the origins are %v (%v)", origins, err)
+	}
+}
+
+// expectReceipts repeats each write, which must get the outcome that it had. An answer may have gained members since.
+func (h *heir) expectReceipts() {
+	for _, e := range h.Receipts {
+		got := h.repeat(e)
+		var then, now map[string]json.RawMessage
+		check(h.t, json.Unmarshal(e.Answer, &then))
+		check(h.t, json.Unmarshal([]byte(got.body), &now))
+		differs := func(member string) bool { return then[member] != nil && string(then[member]) != string(now[member]) }
+		if got.status != e.Status || slices.ContainsFunc([]string{"version", "versions", "objects", "result", "outcome", "now"}, differs) {
+			h.t.Errorf("%s %s %s got %d %s, and now gets %d %s", e.Method, e.Path, e.Body, e.Status, e.Answer, got.status, got.body)
+		}
+	}
+}
+
+func (h *heir) repeat(e exchange) answer {
+	token := h.Token
+	if e.ByUser {
+		token = h.User
+	}
+	return h.ask(token, e.Method, e.Path, e.Body, "Idempotency-Key", e.ID)
+}
+
+// ask sends a request until the answer is one that a client would not retry.
+func (h *heir) ask(token, method, path, body string, headers ...string) (got answer) {
+	eventually(h.t, func() error {
+		got = send(h.t, token, method, h.Process("tokyo-1").URL+path, body, headers...)
+		if got.status == http.StatusServiceUnavailable || got.status == http.StatusGatewayTimeout {
+			return fmt.Errorf("%s %s: %s", method, path, got.body)
+		}
+		return nil
+	})
+	return got
+}
+
+// The control: what the tests above are to cover is really in the folders.
+func TestTheKeptFoldersHaveSnapshotFilesAndParcels(t *testing.T) {
+	dir := filepath.Join(newHeir(t, "1261a67a").unpack(t), "osaka-1", "store")
+	files, _ := filepath.Glob(filepath.Join(dir, "snapshots", "*"))
+	store, contents, err := raftlog.Open(raftlog.Config{Dir: dir})
+	check(t, err)
+	check(t, store.Close())
+	parcels := 0
+	for _, saved := range contents.Saved[1:] { // the first is the atlas
+		state, err := shelf.Restore(object.ShelfID(saved.Group), saved.Snapshot.Bytes())
+		check(t, err)
+		for _, entry := range saved.Entries {
+			if !entry.Config && len(entry.Data) > 0 {
+				check(t, state.Replay(entry.Data))
+			}
+		}
+		for _, lane := range state.Lanes {
+			parcels += len(lane.Outbox)
+		}
+	}
+	t.Logf("%d snapshot files, and %d parcels on their way", len(files), parcels)
+	if len(files) == 0 || parcels == 0 {
+		t.Fail()
+	}
+}
