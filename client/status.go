@@ -42,6 +42,8 @@ type Status struct {
 	Restore *Restore `json:"restore,omitempty"`
 	// Outages says which shelves have stopped, or whether the atlas has, and what to do. See to them in order.
 	Outages []Outage `json:"outages,omitempty"`
+	// Warnings says what is wrong on shelves that serve, worst first.
+	Warnings []Warning `json:"warnings,omitempty"`
 	// RestartStrands lists the shelves that a restart of the proxy that answered would strand, because they have
 	// no voter to spare. 0 stands for the atlas. Client.RestartStrands also counts those that depend on them.
 	RestartStrands []uint32 `json:"restart_strands,omitempty"`
@@ -70,6 +72,17 @@ type Outage struct {
 	Problem  string   `json:"problem"`
 	Advice   string   `json:"advice"`
 	Commands []string `json:"commands,omitempty"`
+}
+
+// Warning is a shortage or a backlog that needs an operator.
+type Warning struct {
+	// Cause is memory, follow_ups_full, follow_ups_late or follow_ups_failed.
+	Cause string `json:"cause"`
+	// Refusing is set if ordinary writes are refused for it.
+	Refusing bool `json:"refusing"`
+	// Problem and Advice are for people.
+	Problem string `json:"problem"`
+	Advice  string `json:"advice"`
 }
 
 // TrafficSample is the operations that all proxies answered during five seconds.

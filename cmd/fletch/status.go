@@ -23,7 +23,7 @@ func newStatus() *cobra.Command {
 		Short:   "Show the proxies and their load, what is refused, and any shelves in trouble",
 		Long: `Show the proxies and their load, what is refused, and any shelves in trouble. If a shelf or the atlas
 has stopped, it says why and what cures that, and exits with 1. Any proxy can tell, also while the
-atlas has no leader.`,
+atlas has no leader. It also exits with 1 while memory or follow-ups leave no room for ordinary writes.`,
 		Example: `  fletch status
   fletch status --json    # with every shelf and round trip`,
 		Args: exactly(0),
@@ -43,11 +43,16 @@ atlas has no leader.`,
 	return cmd
 }
 
-// verdict is an error while anything is refused because a shelf or the atlas has stopped, or a second cluster runs.
+// verdict is an error while anything is refused because a shelf or the atlas has stopped or has no room, or a second cluster runs.
 func verdict(s *client.Status) error {
 	var causes []string
 	for _, o := range s.Outages {
 		causes = append(causes, o.Cause)
+	}
+	for _, w := range s.Warnings {
+		if w.Refusing && !slices.Contains(causes, w.Cause) {
+			causes = append(causes, w.Cause)
+		}
 	}
 	switch {
 	case slices.Contains(causes, "second_cluster"):
@@ -102,6 +107,9 @@ func describeStatus(w io.Writer, s *client.Status) {
 	fmt.Fprintf(w, "%d of %d proxies are up, with %s placement. %s\n", up, len(s.Proxies), s.Placement, describeHealth(s))
 	describeFull(w, s.Proxies)
 	describeTrouble(w, s)
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "\nWARNING (%s). %s\n%s\n", warning.Cause, warning.Problem, warning.Advice)
+	}
 }
 
 func describeLoad(s *client.Status, p *client.ProxyStatus) string {

@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -218,4 +219,38 @@ func TestTroubleInTheWholeWorld(t *testing.T) {
 	b.awaitText("#trouble code", "fletch recover-atlas")
 	stop()
 	b.awaitText("#health", "No answer")
+}
+
+func TestAConsoleWhoseProxyHasDiedClaimsNothingAndLinksToOthers(t *testing.T) {
+	s := newStage([]string{"osaka", "frankfurt", "virginia"}, 2)
+	s.atlas.ProxyNamed("frankfurt-1").URL = "http://127.0.0.1:1"
+	s.atlas.ProxyNamed("virginia-1").URL = "javascript:alert(1)"
+	url, stop := s.serve(t)
+	b := openTab(t, url+"/console/#token="+s.token)
+	b.awaitText("#health", "Healthy")
+	b.enter("#key", "stock/1") // each failure to find it draws the page anew
+	b.awaitText("#found", "Held by")
+	stop()
+	b.awaitText("#health", "No answer from osaka-2")
+	b.await(`(new MutationObserver(() => window.relapsed ||= health.textContent.includes("Healthy")).observe(health, {childList: true}), window.since = Date.now())`)
+	b.await(`Date.now() - since > 2500 && !window.relapsed && !figures.textContent.includes("6 / 6") && !trouble.textContent`)
+	b.await(`[...silence.querySelectorAll("a")].map(a => a.href).join() == "http://127.0.0.1:1/console/"`)
+}
+
+func TestTheConsoleShowsShortagesWhileNobodyIsRefused(t *testing.T) {
+	s := newStage([]string{"osaka", "frankfurt", "virginia"}, 2)
+	s.clusterStatus.Shelves[0].Backlog = atlas.Backlog{Late: 1200}
+	url, _ := s.serve(t)
+	b := openTab(t, url+"/console/#token="+s.token)
+	b.awaitText("#health", "Needs attention")
+	b.awaitText("#trouble", "Follow-ups are late: 1,200")
+
+	short := *s.clusterStatus
+	short.Fullness = []traffic.Fullness{{}, {Pressure: uint8(budget.Severe)}}
+	s.later.Store(&short)
+	b.awaitText("#health", "Refusing writes")
+	b.awaitText("#trouble", "Memory is short at osaka-2")
+
+	s.leaderless.Store(true)
+	b.awaitText("#regions", "? objects")
 }

@@ -59,6 +59,7 @@ func TestAShelfThatIsFullOfFollowUpsWorksThemOff(t *testing.T) {
 		t.Fatal("this machine is too slow to fill the shelf before the calls are due")
 	}
 	check(t, err)
+	c.awaitWarning("follow_ups_full", true)
 
 	// From here on there are no clients and no faults, and the endpoint takes every message.
 	time.Sleep(time.Until(due) + 30*time.Second)

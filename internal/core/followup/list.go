@@ -1,6 +1,7 @@
 package followup
 
 import (
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -12,6 +13,16 @@ const responseBytes = 64 << 10
 func (s *Schedule) Waiting() wire.FollowUpCounts {
 	wall, _ := s.leader.Wall()
 	return wire.FollowUpCounts{Pending: s.index.pending.Len(), Late: s.index.late(wall), Failed: s.index.failed.Len()}
+}
+
+// Backlog is for the shelf's report. A shelf that is within a hundredth of its limit counts as full, or
+// one that hovers there would be so only now and then.
+func (s *Schedule) Backlog() atlas.Backlog {
+	if s.env.View.Format.InUse < 2 {
+		return atlas.Backlog{}
+	}
+	counts := s.Waiting()
+	return atlas.Backlog{Late: counts.Late, Failed: counts.Failed, Full: s.leader.Draft.FollowUps() >= MaxOnShelf-MaxOnShelf/100}
 }
 
 // Receive takes a request for a listing. It returns false for any other message, and until the index is whole.

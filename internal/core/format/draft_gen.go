@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "35c0a511c9beddcd"
+const goldenDigest = "d5e64b2c7639b311"

@@ -7,97 +7,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Fullness) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint8(o, z.Load)
-	o = msgp.AppendBool(o, z.Full)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
-	for za0001 := range z.Refusals {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Refusals[za0001].Reason)
-		o = msgp.AppendString(o, z.Refusals[za0001].Priority)
-		o = msgp.AppendFloat32(o, z.Refusals[za0001].Rate)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Fullness) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Load, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Load")
-		return
-	}
-	z.Full, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Full")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Refusals")
-		return
-	}
-	if cap(z.Refusals) >= int(zb0002) {
-		z.Refusals = (z.Refusals)[:zb0002]
-	} else {
-		z.Refusals = make([]Refusals, zb0002)
-	}
-	for za0001 := range z.Refusals {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusals", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Refusals[za0001].Reason, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusals", za0001, "Reason")
-			return
-		}
-		z.Refusals[za0001].Priority, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusals", za0001, "Priority")
-			return
-		}
-		z.Refusals[za0001].Rate, bts, err = msgp.ReadFloat32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusals", za0001, "Rate")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Fullness) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Refusals {
-		s += 1 + msgp.StringPrefixSize + len(z.Refusals[za0001].Reason) + msgp.StringPrefixSize + len(z.Refusals[za0001].Priority) + msgp.Float32Size
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -491,3 +400,219 @@ func (z *Waits) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Operation) + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Counts) * (msgp.Uint32Size))
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstFullness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, z.Load)
+	o = msgp.AppendBool(o, z.Full)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
+	for za0001 := range z.Refusals {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Refusals[za0001].Reason)
+		o = msgp.AppendString(o, z.Refusals[za0001].Priority)
+		o = msgp.AppendFloat32(o, z.Refusals[za0001].Rate)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstFullness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Refusals")
+		return
+	}
+	if cap(z.Refusals) >= int(zb0002) {
+		z.Refusals = (z.Refusals)[:zb0002]
+	} else {
+		z.Refusals = make([]Refusals, zb0002)
+	}
+	for za0001 := range z.Refusals {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Refusals[za0001].Reason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Reason")
+			return
+		}
+		z.Refusals[za0001].Priority, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Priority")
+			return
+		}
+		z.Refusals[za0001].Rate, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Rate")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstFullness) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Refusals {
+		s += 1 + msgp.StringPrefixSize + len(z.Refusals[za0001].Reason) + msgp.StringPrefixSize + len(z.Refusals[za0001].Priority) + msgp.Float32Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since2Fullness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, z.Load)
+	o = msgp.AppendBool(o, z.Full)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
+	for za0001 := range z.Refusals {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Refusals[za0001].Reason)
+		o = msgp.AppendString(o, z.Refusals[za0001].Priority)
+		o = msgp.AppendFloat32(o, z.Refusals[za0001].Rate)
+	}
+	o = msgp.AppendUint8(o, z.Pressure)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since2Fullness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Refusals")
+		return
+	}
+	if cap(z.Refusals) >= int(zb0002) {
+		z.Refusals = (z.Refusals)[:zb0002]
+	} else {
+		z.Refusals = make([]Refusals, zb0002)
+	}
+	for za0001 := range z.Refusals {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Refusals[za0001].Reason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Reason")
+			return
+		}
+		z.Refusals[za0001].Priority, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Priority")
+			return
+		}
+		z.Refusals[za0001].Rate, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Rate")
+			return
+		}
+	}
+	z.Pressure, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pressure")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since2Fullness) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Refusals {
+		s += 1 + msgp.StringPrefixSize + len(z.Refusals[za0001].Reason) + msgp.StringPrefixSize + len(z.Refusals[za0001].Priority) + msgp.Float32Size
+	}
+	s += msgp.Uint8Size
+	return
+}
+
+// The shapes of Fullness.
+type (
+	firstFullness  Fullness
+	since2Fullness Fullness
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Fullness) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Pressure == (Fullness{}).Pressure {
+		return (*firstFullness)(z).MarshalMsg(b)
+	}
+	return (*since2Fullness)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Fullness) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 3 {
+		z.Pressure = (Fullness{}).Pressure
+		return (*firstFullness)(z).UnmarshalMsg(b)
+	}
+	return (*since2Fullness)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Fullness) Msgsize() int { return (*since2Fullness)(z).Msgsize() }

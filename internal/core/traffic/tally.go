@@ -51,6 +51,8 @@ type Fullness struct {
 	Load     uint8
 	Full     bool
 	Refusals []Refusals
+	// Pressure is the budget.Pressure on its memory.
+	Pressure uint8 `since:"2"`
 }
 
 // Refusals is how many operations a second a proxy refuses, for one reason and of one priority.

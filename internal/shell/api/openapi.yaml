@@ -1313,6 +1313,18 @@ components:
               problem: {type: string}
               advice: {type: string, description: "What to do, and when the commands are safe to run."}
               commands: {type: array, items: {type: string}}
+        warnings:
+          type: array
+          description: What is wrong on shelves that serve, worst first. It needs cluster version 2.
+          items:
+            type: object
+            additionalProperties: false
+            required: [cause, refusing, problem, advice]
+            properties:
+              cause: {type: string, enum: [memory, follow_ups_full, follow_ups_late, follow_ups_failed]}
+              refusing: {type: boolean, description: Ordinary writes are refused for it.}
+              problem: {type: string}
+              advice: {type: string}
         restore: {$ref: "#/components/schemas/Restore"}
         recovering: {type: array, items: {type: integer}, description: The lost shelves whose objects are not back yet.}
         modules: {type: array, items: {$ref: "#/components/schemas/Module"}}

@@ -30,10 +30,16 @@ export class Cluster {
     return this.colour(this.proxies.get(name)?.region);
   }
 
+  // others names a few proxies that were up, to turn to if the one that answered falls silent. Each is in another region.
+  others() {
+    const found = this.regions.map((region) => region.proxies.find(({ up, name, url }) => up && name !== this.status.proxy && /^https?:/.test(url)));
+    return found.filter(Boolean).slice(0, 4);
+  }
+
   // troubles lists what an operator should look at, worst first.
   troubles() {
-    const { complete, proxies, shelves, failing = [], outages = [], refusals = [] } = this.status;
-    const found = [...failing.map(procedureTrouble), ...refusals.map(refusalTrouble), ...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
+    const { complete, proxies, shelves, failing = [], outages = [], warnings = [], refusals = [] } = this.status;
+    const found = [...warnings.map(warningTrouble), ...failing.map(procedureTrouble), ...refusals.map(refusalTrouble), ...proxies.map(proxyTrouble), ...shelves.map((shelf) => shelfTrouble(shelf, complete))].filter(Boolean);
     if (!complete) found.unshift({ tone: "bad", who: "The atlas's leader", what: "is out of reach, so holders and demand are unknown" });
     found.unshift(...outages.map(outageTrouble));
     return found.sort((a, b) => Number(b.tone === "bad") - Number(a.tone === "bad"));
@@ -42,6 +48,10 @@ export class Cluster {
 
 function outageTrouble({ cause, problem, advice, commands }) {
   return { tone: "bad", who: `Outage (${cause}).`, what: `${problem} ${advice}`, commands };
+}
+
+function warningTrouble({ refusing, problem, advice }) {
+  return { tone: refusing ? "bad" : "warn", who: problem, what: advice };
 }
 
 function procedureTrouble({ procedure: who, calls, errors }) {
@@ -90,6 +100,8 @@ function shelfTrouble(shelf, complete) {
   if (!complete) return;
   if (shelf.state !== "open") return { tone: "warn", who, what: `${at} is ${shelf.state}` };
   if (!shelf.holder) return { tone: "bad", who, what: `${at} has no holder` };
+  if (shelf.timeless) return { tone: "bad", who, what: `${at} cannot tell the time, since its voters' clocks disagree. Procedures that use it wait` };
+  if (shelf.no_room) return { tone: "warn", who, what: `${at} keeps a voter that is leaving or gone, since no other proxy has room for it` };
   if (shelf.short) return { tone: "warn", who, what: `${at} has ${shelf.healthy.length} of ${shelf.voters.length} replicas` };
   if (shelf.holder !== shelf.home) return { tone: "warn", who, what: `${at} is held by ${shelf.holder}, standing in for ${shelf.home}` };
 }

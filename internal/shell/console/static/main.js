@@ -3,7 +3,7 @@ import { byId, field } from "./dom.js";
 import { Graphs } from "./graphs.js";
 import { History } from "./history.js";
 import { WorldMap } from "./map.js";
-import { showHealth, showPanels } from "./panels.js";
+import { showPanels, showSilence } from "./panels.js";
 import { get } from "./session.js";
 
 // Proxies report to the atlas's leader once a second.
@@ -13,28 +13,32 @@ const map = new WorldMap(await (await fetch("places.json")).json(), await (await
 const traffic = new History();
 const graphs = new Graphs(traffic);
 let cluster;
+let silence = ""; // why the latest request for the status failed, if it did
 let followed = {}; // the key whose arrows are drawn, and its location or an error
 
 function render() {
-  if (!cluster) return;
-  showPanels(cluster, followed);
-  map.draw(cluster, followed);
+  document.body.classList.toggle("stale", silence !== "");
+  if (silence) {
+    showSilence(cluster, silence);
+  } else if (cluster) {
+    showPanels(cluster, followed);
+    map.draw(cluster, followed);
+  }
 }
 
 async function refresh() {
   let status;
   try {
     status = await get("/v1/status?traffic=true");
+    cluster = new Cluster(status);
+    silence = "";
   } catch (error) {
-    showHealth("bad", `No answer from this proxy: ${error.message}`);
+    silence = error.message || "no reason is known";
   }
-  document.body.classList.toggle("stale", !status);
   traffic.add(status?.traffic);
   graphs.draw();
-  if (!status) return;
-  cluster = new Cluster(status);
   render();
-  map.play();
+  if (!silence) map.play();
 }
 
 async function locate() {

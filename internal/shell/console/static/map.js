@@ -89,7 +89,8 @@ export class WorldMap {
     const { x, y, size } = this.layout.spots.get(proxy.name);
     const root = proxy.state === "up" && !proxy.parent;
     const kind = !proxy.up ? "down" : root ? "root" : "";
-    const about = `${proxy.name} is ${proxy.state} and holds ${proxy.objects.toLocaleString("en")} objects${root ? ". It is the root" : ""}`;
+    const holds = this.cluster.status.complete ? ` and holds ${proxy.objects.toLocaleString("en")} objects` : "";
+    const about = `${proxy.name} is ${proxy.state}${holds}${root ? ". It is the root" : ""}`;
     return svg("circle", { class: `proxy ${kind}`, cx: x, cy: y, r: size, "--colour": this.cluster.colour(proxy.region) }, svg("title", {}, about));
   }
 

@@ -11,8 +11,20 @@ const number = (value) => (value < 100000 ? Math.round(value).toLocaleString("en
 const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 const percent = (part, whole) => `${Math.round((100 * part) / (whole || 1))}%`;
 
-export function showHealth(tone, text) {
+function showHealth(tone, text) {
   Object.assign(byId("health"), { className: `pill ${tone}`, textContent: text });
+}
+
+// showSilence takes back whatever the last status said of the cluster's health. There may have been none.
+export function showSilence(cluster, reason) {
+  showHealth("bad", `No answer from ${cluster?.status.proxy ?? "this proxy"}`);
+  for (const figure of byId("figures").querySelectorAll("dd")) figure.textContent = "?";
+  const links = (cluster?.others() ?? []).map(({ name, url }) => html("a", { href: `${url.replace(/\/$/, "")}/console/` }, name));
+  show(byId("trouble"), []);
+  show(byId("silence"), [
+    html("p", {}, `The cluster's state is unknown (${reason}).`, cluster ? " This page shows how it last was." : ""),
+    html("p", {}, links.length > 0 ? "Try the console of" : "", links),
+  ]);
 }
 
 export function showPanels(cluster, followed) {
@@ -21,12 +33,15 @@ export function showPanels(cluster, followed) {
   const overload = status.refusals?.find(overloads);
   byId("viewpoint").textContent = `seen from ${status.proxy} · ${status.placement} placement · atlas ${status.atlas_version}`;
   if (status.outages) showHealth("bad", "Refusing requests");
+  else if (status.warnings?.some(({ refusing }) => refusing)) showHealth("bad", "Refusing writes");
   else if (overload) showHealth(overload.priority === "high" ? "bad" : "warn", "Overloaded");
   else if (troubles.some((trouble) => trouble.tone === "bad")) showHealth("bad", "In trouble");
   else if (status.refusals?.some(({ reason }) => reason !== "caller")) showHealth("warn", "Refusing some");
+  else if (status.warnings) showHealth("warn", "Needs attention");
   else if (status.proxies.some((proxy) => proxy.full)) showHealth("warn", "Busy");
   else if (troubles.length > 0 || !status.settled) showHealth("warn", "Settling");
   else showHealth("good", "Healthy");
+  show(byId("silence"), []);
   show(byId("figures"), figures(cluster));
   show(byId("regions"), cluster.regions.map((region) => regionCard(cluster, region)));
   show(byId("trouble"), troubleList(troubles));
@@ -53,12 +68,13 @@ function regionCard(cluster, region) {
   const gauges = region.proxies.map((proxy) =>
     html("li", {
       class: !proxy.up ? "down" : proxy.full ? "full" : "",
-      title: `${proxy.name}: ${proxy.load}% load, ${count(proxy.objects, "object")}`,
+      title: cluster.status.complete ? `${proxy.name}: ${proxy.load}% load, ${count(proxy.objects, "object")}` : proxy.name,
       "--share": `${proxy.load}%`,
     }));
   const load = percent(sum(region.proxies.map((proxy) => proxy.load)), 100 * region.proxies.filter((proxy) => proxy.up).length);
+  const objects = cluster.status.complete ? count(sum(region.proxies.map((proxy) => proxy.objects)), "object") : "? objects";
   return html("article", { class: "region", "--colour": cluster.colour(region.name) },
-    html("h3", {}, region.name, html("small", {}, count(sum(region.proxies.map((proxy) => proxy.objects)), "object"))),
+    html("h3", {}, region.name, html("small", {}, objects)),
     html("p", {}, place, html("span", {}, cluster.status.complete ? `${load} load` : "")),
     html("ul", {}, gauges));
 }
@@ -72,6 +88,7 @@ function troubleList(troubles) {
 }
 
 function hotList(cluster, followed) {
+  if (!cluster.status.complete) return [html("li", { class: "muted" }, "Unknown, since the atlas's leader is out of reach.")];
   const hottest = cluster.status.hot.slice(0, maxHot);
   if (hottest.length === 0) return [html("li", { class: "muted" }, "No object that this token may read is busy.")];
   return hottest.map((hot) => {

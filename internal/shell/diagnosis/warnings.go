@@ -1,0 +1,82 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Warnings says what is wrong on shelves that serve, worst first. They follow from the
+// cluster's state and not from its answers, so they show even while no client is being refused.
+func Warnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning {
+	warnings := slices.Concat(memoryWarnings(a, cluster), followUpWarnings(cluster))
+	refusing := slices.DeleteFunc(slices.Clone(warnings), func(w client.Warning) bool { return !w.Refusing })
+	return append(refusing, slices.DeleteFunc(warnings, func(w client.Warning) bool { return w.Refusing })...)
+}
+
+var refusedUnder = map[budget.Pressure]string{
+	budget.High:   "writes that add over 4 KiB",
+	budget.Severe: "new objects, and writes that add over 512 bytes",
+	budget.Full:   "all writes but deletes and those that free memory",
+}
+
+func memoryWarnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) (warnings []client.Warning) {
+	for pressure := budget.Full; pressure > budget.None; pressure-- {
+		var names []string
+		for i, f := range cluster.Fullness[:min(len(cluster.Fullness), len(a.Proxies))] { // the leader's atlas may have more
+			if budget.Pressure(f.Pressure) == pressure {
+				names = append(names, a.Proxies[i].Name)
+			}
+		}
+		if len(names) == 0 {
+			continue
+		}
+		slices.Sort(names)
+		warnings = append(warnings, client.Warning{
+			Cause: "memory", Refusing: pressure >= budget.Severe,
+			Problem: fmt.Sprintf("Memory is short at %s. Shelves with a replica there refuse %s.", enumerate(names), refusedUnder[pressure]),
+			Advice:  "Delete objects, add proxies, or restart those with more --memory.",
+		})
+	}
+	return warnings
+}
+
+func followUpWarnings(cluster *atlas.ClusterStatus) (warnings []client.Warning) {
+	var full []object.ShelfID
+	var late, failed int64
+	for _, shelf := range cluster.Shelves {
+		late += int64(shelf.Backlog.Late)
+		failed += int64(shelf.Backlog.Failed)
+		if shelf.Backlog.Full {
+			full = append(full, shelf.ID)
+		}
+	}
+	if len(full) > 0 {
+		warnings = append(warnings, client.Warning{
+			Cause: "follow_ups_full", Refusing: true,
+			Problem: fmt.Sprintf("There is no room for more follow-ups on %s. Calls that would add one there are refused.", nameGroups(full)),
+			Advice:  "`fletch follow-ups list` shows what has piled up. Mend its cause, or drop it.",
+		})
+	}
+	if late > 0 {
+		warnings = append(warnings, client.Warning{
+			Cause:   "follow_ups_late",
+			Problem: fmt.Sprintf("Follow-ups are late: %s.", humanize.Comma(late)),
+			Advice:  "`fletch follow-ups list --state late` shows them. An endpoint is down, or their objects are overloaded or out of reach.",
+		})
+	}
+	if failed > 0 {
+		warnings = append(warnings, client.Warning{
+			Cause:   "follow_ups_failed",
+			Problem: fmt.Sprintf("Follow-ups have failed, and will not be tried again: %s.", humanize.Comma(failed)),
+			Advice:  "`fletch follow-ups list --state failed` says why. Mend the cause, and then retry or drop them.",
+		})
+	}
+	return warnings
+}
