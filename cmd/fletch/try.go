@@ -1,30 +1,40 @@
 package main
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
+	strictjson "github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/offline"
+	"github.com/halden-market/fletch/internal/shell/testrunner"
+	"github.com/halden-market/fletch/internal/shell/users"
 )
 
 func init() { commands = append(commands, newTry) }
 
+// tryFlags are those of `fletch try`.
+type tryFlags struct {
+	*callFlags
+	module, objects, region string
+	set                     []string
+	scheduled               bool
+	claims                  map[string]string
+}
+
 // trial is what a procedure did. Objects can be given to the next as --objects.
 type trial struct {
 	Result    json.RawMessage            `json:"result"`
-	Changed   []string                   `json:"changed"`
+	Changed   []object.Key               `json:"changed"`
 	Objects   map[string]json.RawMessage `json:"objects"`
 	FollowUps []client.FollowUp          `json:"follow_ups,omitempty"`
 }
@@ -35,34 +45,23 @@ func newTry() *cobra.Command {
 		GroupID: groupUse,
 		Short:   "Run a procedure on made-up objects, without a cluster",
 		Long: `Run a procedure as a proxy would, with the same limits, on made-up objects. Each that
-is given a value has version 1, and the others are absent. Nothing is stored.`,
+is given a value has version 1, and the others are absent. Nothing is stored. What the
+procedure prints goes to the standard error, and so does the stack of an error.
+For several calls, and to run their follow-ups, see "fletch test".`,
 		Example: `  fletch try counter.star add -w hits --set hits=41 --args '{"n": 1}'
   fletch try shop.star hold -w cart,block --objects @objects.json --args '{"seats": 2}'`,
 		Args:              exactly(2),
 		ValidArgsFunction: completeSources,
 	}
-	f, out := addCallFlags(cmd), newPrinter(cmd)
-	all := cmd.Flags().String("objects", "{}", "values by key: `JSON`, or @FILE, or - for the standard input")
-	some := cmd.Flags().StringArray("set", nil, "one more value, `KEY=JSON` or KEY=@FILE")
-	region := cmd.Flags().String("region", "osaka", "the `name` that ctx.region tells")
-	scheduled := cmd.Flags().Bool("scheduled", false, "run it as a follow-up")
-	claims := cmd.Flags().StringToString("as", nil, "run it under the module's rules, for a user with these `claims`, like sub=ann,home=osaka")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		objects, err := readObjects(cmd, *all, *some)
-		if err != nil {
-			return err
-		}
-		op, err := f.operation(cmd, moduleName(args[0]), args[1])
-		if err != nil {
-			return err
-		}
-		ctx := object.Context{Now: object.Millis(time.Now().UnixMilli()), Region: *region}
-		if *scheduled {
-			ctx.Allowance = object.FullAllowance
-		}
-		op.ID = object.NewOpID(ctx.Now, 0, 0)
-		op.User = userWith(*claims)
-		t, err := try(args[0], ctx, op, objects)
+	f, out := &tryFlags{callFlags: addCallFlags(cmd)}, newPrinter(cmd)
+	cmd.Flags().StringVar(&f.module, "module", "", "the module's `name` (default: the file's, without .star)")
+	cmd.Flags().StringVar(&f.objects, "objects", "{}", "values by key: `JSON`, or @FILE, or - for the standard input")
+	cmd.Flags().StringArrayVar(&f.set, "set", nil, "one more value, `KEY=JSON` or KEY=@FILE")
+	cmd.Flags().StringVar(&f.region, "region", offline.DefaultRegion, "the `name` that ctx.region tells")
+	cmd.Flags().BoolVar(&f.scheduled, "scheduled", false, "run it as a follow-up")
+	cmd.Flags().StringToStringVar(&f.claims, "as", nil, "run it under the module's rules, for a user with these `claims`, like sub=ann,home=osaka")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		t, err := f.try(out, args[0], args[1])
 		if err != nil {
 			return out.failure(err)
 		}
@@ -71,110 +70,95 @@ is given a value has version 1, and the others are absent. Nothing is stored.`,
 	return cmd
 }
 
-// userWith is nil, as for a service token, if there are no claims.
-func userWith(claims map[string]string) *object.User {
-	if len(claims) == 0 {
-		return nil
-	}
-	user := &object.User{Subject: object.Subject("", claims["sub"])}
-	for _, name := range slices.Sorted(maps.Keys(claims)) {
-		if name != "sub" {
-			user.Claims = append(user.Claims, object.Claim{Name: name, Value: claims[name]})
-		}
-	}
-	return user
-}
-
-func readObjects(cmd *cobra.Command, all string, some []string) (map[string]json.RawMessage, error) {
-	text, err := readJSON(cmd, all)
+func (f *tryFlags) try(out *printer, path, function string) (*trial, error) {
+	module, err := offline.FromFile(path, f.module)
 	if err != nil {
 		return nil, err
 	}
-	var objects map[string]json.RawMessage
-	if json.Unmarshal(text, &objects) != nil || objects == nil {
-		return nil, errors.New("--objects is a JSON object of keys and values")
+	if !module.Has(function) {
+		return nil, fmt.Errorf("%s has no procedure %q", path, function)
 	}
-	more, err := readPairs(cmd, some)
-	maps.Copy(objects, more)
-	return objects, err
-}
-
-func (f *callFlags) operation(cmd *cobra.Command, module, function string) (*object.Operation, error) {
-	args, err := readJSON(cmd, f.args)
+	cluster := offline.New(object.Millis(time.Now().UnixMilli()))
+	cluster.Deploy(module)
+	objects, err := f.fill(out.cmd, cluster)
 	if err != nil {
 		return nil, err
 	}
-	names := slices.Concat(f.write, f.read)
-	if len(names) == 0 || len(names) > object.MaxKeys {
-		return nil, fmt.Errorf("name 1 to %d keys with --write and --read", object.MaxKeys)
-	}
-	op := &object.Operation{Writes: uint8(len(f.write)), Call: &object.Call{Module: module, Function: function, Args: stored(args)}}
-	for _, name := range names {
-		key, err := object.ParseKey(name)
-		if err != nil {
-			return nil, err
-		}
-		if slices.Contains(op.Keys, key) {
-			return nil, fmt.Errorf("the key %q is named twice", key)
-		}
-		op.Keys = append(op.Keys, key)
-	}
-	return op, nil
-}
-
-// stored is valid JSON as a proxy would keep it: compact, and empty for null.
-func stored(value json.RawMessage) []byte {
-	var compact bytes.Buffer
-	if json.Compact(&compact, value) != nil || compact.String() == "null" {
-		return nil
-	}
-	return compact.Bytes()
-}
-
-func try(path string, ctx object.Context, op *object.Operation, objects map[string]json.RawMessage) (*trial, error) {
-	source, err := os.ReadFile(path)
+	request, err := f.request(out.cmd, module.Name+"."+function)
 	if err != nil {
 		return nil, err
 	}
-	module, err := procedure.Compile(op.Call.Module, string(source))
-	if err != nil {
-		return nil, err
+	answer := cluster.Call(request)
+	trace := testrunner.PrintedText(answer.Printed)
+	if answer.Err != nil && answer.Err.Faulty {
+		trace += testrunner.StackText(answer.Stack)
 	}
-	if !module.Has(op.Call.Function) {
-		return nil, fmt.Errorf("%s has no procedure %q", path, op.Call.Function)
+	_, _ = io.WriteString(out.cmd.ErrOrStderr(), trace)
+	if answer.Err != nil && answer.Err.Code == "forbidden" {
+		// The module has said no, and a script must be able to tell that from a mistake in the command.
+		return nil, &client.Error{Outcome: client.Rejected, Code: "rejected", Detail: answer.Err.Detail}
+	} else if answer.Err != nil {
+		return nil, answer.Err
 	}
-	values := make([]object.Value, len(op.Keys))
-	for i, key := range op.Keys {
-		if value := stored(objects[string(key)]); value != nil {
-			values[i] = object.Value{Version: 1, JSON: value}
-		}
+	t := &trial{Result: answer.Result, Changed: append([]object.Key{}, answer.Changed...), Objects: objects}
+	for _, key := range answer.Changed {
+		objects[string(key)] = offline.OrNull(cluster.Get(key).JSON)
 	}
-	effects := module.RunIn(ctx, op, values)
-	if effects.Outcome.Status != object.Succeeded {
-		return nil, &client.Error{Outcome: client.Rejected, Code: "rejected", Detail: effects.Outcome.Detail, Faulty: effects.Outcome.Error}
-	}
-	t := &trial{Result: orNull(effects.Outcome.Result), Changed: []string{}, Objects: objects}
-	for _, put := range effects.Puts {
-		key := string(op.Keys[put.Key])
-		t.Changed, objects[key] = append(t.Changed, key), orNull(put.Value)
-	}
-	for _, f := range effects.Outcome.FollowUps {
+	for _, f := range answer.FollowUps {
 		t.FollowUps = append(t.FollowUps, api.DescribeFollowUp(f))
 	}
 	return t, nil
 }
 
-func orNull(value []byte) json.RawMessage {
-	if len(value) == 0 {
-		return json.RawMessage("null")
+// fill stores the objects that the flags give, and returns them. One that is null stays absent.
+func (f *tryFlags) fill(cmd *cobra.Command, cluster *offline.Cluster) (map[string]json.RawMessage, error) {
+	text, err := readJSON(cmd, f.objects)
+	if err != nil {
+		return nil, err
 	}
-	return value
+	var objects map[string]json.RawMessage
+	if err := strictjson.Unmarshal(text, &objects); err != nil || objects == nil {
+		return nil, fmt.Errorf("--objects is a JSON object of keys and values: %w", cmp.Or(err, fmt.Errorf("it is %s", text)))
+	}
+	more, err := readPairs(cmd, f.set)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(objects, more)
+	for _, name := range slices.Sorted(maps.Keys(objects)) {
+		key, err := object.ParseKey(name)
+		if err == nil && string(objects[name]) != "null" {
+			err = cluster.Put(key, objects[name])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%.300s: %w", name, err)
+		}
+	}
+	return objects, nil
+}
+
+func (f *tryFlags) request(cmd *cobra.Command, procedure string) (r offline.Request, err error) {
+	if len(f.write)+len(f.read) == 0 {
+		return r, fmt.Errorf("name 1 to %d keys with --write and --read", object.MaxKeys)
+	}
+	r = offline.Request{Procedure: procedure, Write: f.write, Read: f.read, Region: f.region, Scheduled: f.scheduled}
+	if r.Args, err = readJSON(cmd, f.args); err != nil || len(f.claims) == 0 {
+		return r, err
+	}
+	payload, err := strictjson.Marshal(f.claims)
+	if err == nil {
+		r.User, err = users.Assume(payload)
+	}
+	if err != nil {
+		return r, fmt.Errorf("--as: %w", err)
+	}
+	return r, nil
 }
 
 func (t *trial) describe(w io.Writer) {
 	fmt.Fprintf(w, "%s\n", t.Result)
 	for _, key := range t.Changed {
-		fmt.Fprintf(w, "%s = %s\n", key, t.Objects[key])
+		fmt.Fprintf(w, "%s = %s\n", key, t.Objects[string(key)])
 	}
 	printFollowUps(w, t.FollowUps)
 }

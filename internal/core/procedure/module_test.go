@@ -174,7 +174,7 @@ func TestInstrumentingKeepsTheMeaning(t *testing.T) {
 		"return dict([('a', 1)], b = 2), list(zip([1], [2])), list(enumerate('ab'.codepoints())), str(len), type(str), str == str, str(''.join)",
 	} {
 		source := define(body)
-		globals, err := starlark.ExecFileOptions(dialect, new(starlark.Thread), "m.star", source+"result = f(None, None)", nil)
+		globals, err := starlark.ExecFileOptions(Dialect, new(starlark.Thread), "m.star", source+"result = f(None, None)", nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -82,6 +82,10 @@ func (s *ruleSet) mayCall(op *object.Operation) *problem {
 	if at := slices.IndexFunc(s.atlas.Modules, func(m atlas.Module) bool { return m.Name == op.Call.Module }); at >= 0 {
 		rules = &s.modules[at].Rules
 	}
+	return forbidCall(rules, op)
+}
+
+func forbidCall(rules *allow.Rules, op *object.Operation) *problem {
 	if _, allowed := rules.MayCall(op); !allowed {
 		return forbidden.because("%.2000s", rules.Explain(op))
 	}

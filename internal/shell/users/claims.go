@@ -109,8 +109,26 @@ func (c *claims) check(from *issuer, now object.Millis) error {
 		return ErrExpired
 	case c.notBefore > now+earlyBy:
 		return errors.New("the token is not valid yet")
-	case c.subject == "" || len(object.Subject(from.Namespace, c.subject)) > maxSubject:
+	}
+	return c.checkSubject(from.Namespace)
+}
+
+func (c *claims) checkSubject(namespace string) error {
+	if c.subject == "" || len(object.Subject(namespace, c.subject)) > maxSubject {
 		return fmt.Errorf(`the token needs a "sub", which takes at most %d bytes in a key`, maxSubject)
 	}
 	return nil
+}
+
+// Assume returns the user who would show a valid token with this payload, from an issuer
+// without a namespace. It proves nothing, and is for running procedures without a cluster.
+func Assume(payload []byte) (*object.User, error) {
+	c, err := parseClaims(payload)
+	if err != nil {
+		return nil, err
+	}
+	if c.issuer != "" {
+		c.others = append(c.others, object.Claim{Name: "iss", Value: c.issuer})
+	}
+	return &object.User{Subject: object.Subject("", c.subject), Claims: c.others}, c.checkSubject("")
 }

@@ -1,0 +1,58 @@
+package offline
+
+import (
+	"cmp"
+	"path/filepath"
+	"strings"
+
+	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
+	"github.com/halden-market/fletch/library"
+)
+
+// Module is one that a cluster would take.
+type Module struct {
+	*procedure.Module
+	Name string
+	path string // empty for one of the library
+}
+
+// FromFile names the module after its file, unless it is given a name.
+func FromFile(path, name string) (*Module, error) {
+	source, err := plaintext.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return compile(cmp.Or(name, strings.TrimSuffix(filepath.Base(path), ".star")), string(source), path)
+}
+
+// FromLibrary returns a module that ships with Fletch.
+func FromLibrary(name string) (*Module, error) {
+	source, err := library.Source(name)
+	if err != nil {
+		return nil, err
+	}
+	return compile(name, string(source), "")
+}
+
+func compile(name, source, path string) (*Module, error) {
+	if err := api.CheckModule(name, source); err != nil {
+		return nil, err
+	}
+	compiled, err := procedure.Compile(name, source)
+	return &Module{Module: compiled, Name: name, path: path}, err
+}
+
+// locate gives the frames of a trace the paths of their files.
+func (m *Module) locate(trace procedure.Trace) procedure.Trace {
+	for i := range trace.Stack {
+		trace.Stack[i].File = m.pathOf(trace.Stack[i].File)
+	}
+	for i := range trace.Printed {
+		trace.Printed[i].File = m.pathOf(trace.Printed[i].File)
+	}
+	return trace
+}
+
+func (m *Module) pathOf(file string) string { return cmp.Or(m.path, file) }

@@ -1,0 +1,29 @@
+package testrunner
+
+import (
+	"fmt"
+
+	"github.com/halden-market/fletch/internal/shell/offline"
+)
+
+// origin says where a module comes from: a file, or else the library.
+type origin struct{ path, name string }
+
+// modules are compiled once, however many tests deploy them.
+type modules map[origin]*offline.Module
+
+func (m modules) get(from origin) (module *offline.Module, err error) {
+	switch {
+	case m[from] != nil:
+		return m[from], nil
+	case from.path != "":
+		module, err = offline.FromFile(from.path, from.name)
+	default:
+		module, err = offline.FromLibrary(from.name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the module cannot be deployed: %w", err)
+	}
+	m[from] = module
+	return module, nil
+}

@@ -1,0 +1,2 @@
+def f(objects, args):
+    return undefined

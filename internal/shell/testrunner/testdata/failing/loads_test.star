@@ -1,0 +1,4 @@
+load("loaded.star", "x")
+
+def test_x(t):
+    pass

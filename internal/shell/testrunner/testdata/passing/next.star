@@ -1,0 +1,2 @@
+def note(objects, delay):
+    objects[0].value = "the new code"

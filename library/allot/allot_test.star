@@ -1,0 +1,89 @@
+"""What docs/allotments.md promises, as buyers and the box office see it. `fletch test library` runs these.
+
+The Go tests beside this file hold back single follow-ups, to show the orders that a seed would seldom draw.
+"""
+
+REGIONS = ["osaka", "sydney", "frankfurt"]
+BLOCK, COUNTER, PRICES = "event/7/block/0@osaka", "event/7/counter@osaka", "event/7/prices@osaka"
+SEATS = 120
+
+def cart(region):
+    return "cart/%s-fan@%s" % (region, region)
+
+def allotment(region):
+    return "event/7/allotment/osaka/0@" + region
+
+def copy(region):
+    return "event/7/price-copy/osaka@" + region
+
+def setup(t):
+    t.deploy("../../examples/shop/shop.star")
+    t.put(BLOCK, {"kind": "block", "event": 7, "tier": 0, "face": 9000, "seats": SEATS, "free": SEATS, "held": 0, "sold": 0, "map": "0" * (SEATS // 4)})
+    t.put(COUNTER, {"kind": "counter", "event": 7, "sold": 0, "revenue": 0})
+    t.put(PRICES, {"kind": "prices", "event": 7, "revision": 0, "tiers": [9000]})
+    for region in REGIONS:
+        t.put(cart(region), {"kind": "cart", "holds": {}, "orders": 0, "tickets": 0, "spent": 0, "edits": 0, "note": ""})
+    t.call("allot.open_event", write = [PRICES], args = {"regions": REGIONS})
+    t.call("allot.open_block", write = [BLOCK], read = [COUNTER, PRICES])
+    t.advance()
+
+def buy(t, region, seats):
+    """Asks the allotment, and then the block, as a Buyer does."""
+    args, user = {"seats": seats}, region + "-fan"
+    answer = t.try_call("allot.checkout", write = [cart(region), allotment(region)], read = [copy(region)], args = args, user = user)
+    if answer.reason != "ask the block":
+        return answer
+    return t.try_call("shop.checkout", write = [cart(region), BLOCK, COUNTER], read = [PRICES], args = args, user = user)
+
+def test_a_buyer_is_served_without_the_block(t):
+    before = t.version(BLOCK)
+    t.equal(buy(t, "sydney", 2).result["total"], 18000)
+    t.equal(t.version(BLOCK), before)
+
+def test_totals_reach_the_counter_after_five_seconds(t):
+    buy(t, "sydney", 2)
+    t.advance(seconds = 4.999)
+    t.equal(t.get(COUNTER)["sold"], 0)
+    t.advance(seconds = 0.001)
+    t.equal([t.get(COUNTER)["sold"], t.get(COUNTER)["revenue"], t.get(BLOCK)["sold"]], [2, 18000, 2])
+
+def test_every_seat_is_sold_once_before_anybody_hears_sold_out(t):
+    sold = []
+    for _ in range(10 * SEATS):
+        answer = buy(t, t.choice(REGIONS[:2]), 1)  # nobody buys in Frankfurt
+        if answer.ok:
+            sold += answer.result["lines"][0]["seats"]
+        elif answer.reason != "try again":
+            t.equal(answer.reason, "sold out")
+            break
+        if t.choice([True, False]):
+            t.step()
+    t.equal(sorted(sold), list(range(1, SEATS + 1)))
+    t.advance(minutes = 1)
+    t.equal([t.get(COUNTER)["sold"], t.get(COUNTER)["revenue"]], [SEATS, 9000 * SEATS])
+
+def test_the_last_prices_win_in_whatever_order_they_arrive(t):
+    for price in [100, 200, 300]:
+        t.call("shop.reprice", write = [PRICES], args = {"tiers": [price]})
+    t.advance()
+    t.equal([buy(t, region, 1).result["total"] for region in REGIONS], [300, 300, 300])
+
+def test_closing_a_block_brings_all_its_seats_home(t):
+    buy(t, "sydney", 3)
+    t.call("allot.close_block", write = [BLOCK])
+    t.advance()
+    block = t.get(BLOCK)
+    t.equal([block["loans"], block["lent"], block["free"], block["sold"]], [0, 0, SEATS - 3, 3])
+
+def test_a_reserve_expires_after_its_allotment_has_closed(t):
+    t.call("allot.reserve", write = [cart("sydney"), allotment("sydney")], args = {"seats": 2, "seconds": 60})
+    t.call("allot.close_block", write = [BLOCK])
+    t.advance(seconds = 59)
+    t.equal(t.get(BLOCK)["free"], SEATS - 2)
+    t.advance(seconds = 1)
+    t.equal([t.get(BLOCK)["free"], t.get(BLOCK)["held"], t.get(cart("sydney"))["holds"]], [SEATS, 0, {}])
+
+def test_only_follow_ups_move_seats(t):
+    t.refuses("no rule", "allot.receive", write = [allotment("sydney")], user = "sydney-fan")
+    t.rejects("only follow-ups", "allot.receive", write = [allotment("sydney")])
+    t.refuses("only to", "allot.hold", write = [cart("osaka"), allotment("osaka")], args = {"seats": 1}, user = "sydney-fan")
