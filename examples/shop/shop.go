@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Source is the Starlark source to deploy as Module.
@@ -15,11 +16,21 @@ import (
 //go:embed shop.star
 var Source string
 
+// PlainSource is the shop without time: a hold lasts for ever, and no checkout reads the clock.
+var PlainSource = strings.Replace(Source, "TIMED = True", "TIMED = False", 1)
+
+// How long a hold lasts unless its shopper asks for another time, and the most that she may ask for.
+const (
+	HoldTime    = 20 * time.Second
+	MaxHoldTime = 10 * time.Minute
+)
+
 // Module and its procedures.
 const (
 	Module   = "shop"
 	Hold     = "hold"
 	Reserve  = "reserve"
+	Expire   = "expire"
 	Release  = "release"
 	Checkout = "checkout"
 	Basket   = "basket"
@@ -33,6 +44,9 @@ const (
 	SoldOut  = "sold out"
 	TryAgain = "try again"
 )
+
+// Expired starts the rejection of a checkout whose hold has run out. The time follows it.
+const Expired = "hold expired; the time is "
 
 // MaxNumberedSeats is the size of the largest block that has a seat map.
 const MaxNumberedSeats = 1000

@@ -32,7 +32,7 @@ func counter(event int) string { return shop.CounterKey(event, "osaka") }
 func prices(event int) string  { return shop.PricesKey(event, "osaka") }
 
 func newStore(t failer, seats int) *store {
-	module, err := procedure.Compile(shop.Module, shop.Source)
+	module, err := procedure.Compile(shop.Module, shop.PlainSource)
 	if err != nil {
 		t.Fatalf("%v", err)
 	}

@@ -28,6 +28,8 @@ type Held struct {
 	Seats []int `json:"seats"` // empty for general admission
 	// Reserves has the parts of it that will expire, by the IDs of the calls that reserved them.
 	Reserves map[string]Held `json:"reserves,omitempty"`
+	// Until is when such a part expires, in milliseconds since 1970.
+	Until int64 `json:"until,omitempty"`
 }
 
 // Block is some of an event's seats. Free + Held + Sold == Seats.
@@ -73,11 +75,12 @@ type Prices struct {
 	Tiers    [Tiers]int64 `json:"tiers"`
 }
 
-// Args are the arguments of all the procedures; each reads one field at most.
+// Args are the arguments of all the procedures.
 type Args struct {
-	Seats int     `json:"seats,omitempty"` // hold, and a checkout that buys outright
-	Note  string  `json:"note,omitempty"`  // edit_cart
-	Tiers []int64 `json:"tiers,omitempty"` // reprice
+	Seats   int     `json:"seats,omitempty"`   // hold, and a checkout that buys outright
+	Seconds float64 `json:"seconds,omitempty"` // hold and reserve
+	Note    string  `json:"note,omitempty"`    // edit_cart
+	Tiers   []int64 `json:"tiers,omitempty"`   // reprice
 }
 
 // Line is the result of a hold or a release, and one block's part of an Order.
@@ -88,8 +91,19 @@ type Line struct {
 	Seats []int  `json:"seats"`           // empty for general admission
 }
 
+// Reservation is the result of a hold. The plain shop gives only its Line.
+type Reservation struct {
+	Line
+	// At is when it was made and Until when it expires, in milliseconds since 1970.
+	At    int64 `json:"at,omitempty"`
+	Until int64 `json:"until,omitempty"`
+	// Timer is the ID of the follow-up that then gives its seats back.
+	Timer string `json:"timer,omitempty"`
+}
+
 // Order is the result of a checkout.
 type Order struct {
 	Total int64  `json:"total"`
 	Lines []Line `json:"lines"`
+	At    int64  `json:"at,omitempty"` // milliseconds since 1970; the plain shop has none
 }

@@ -133,7 +133,7 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 	w.driver = load.New(load.Config{
 		System: w.client, Shoppers: w.shoppers, Directory: plan.Directory,
 		History: w.history, Attempts: w.limit * 3 / 4, Delays: !plan.NoDelays, Rules: plan.Rules,
-		Receipts: plan.Bundle.Settings.Receipts, Answered: w.crowd.Recorder.Answered, Direct: w.layout.Direct,
+		Receipts: plan.Bundle.Settings.Receipts, Answered: w.crowd.Recorder.Answered, Direct: w.layout.Direct, Batches: true,
 	})
 	return w, nil
 }
@@ -201,10 +201,10 @@ func (g *Generator) Begin(cue Cue, _ *None) error {
 func (w *work) perform(ctx context.Context, cue Cue) error {
 	switch cue.Stage {
 	case Load:
-		if err := w.logIn(); err != nil {
-			return err
-		}
-		return w.driver.Load(ctx)
+		var both errgroup.Group
+		both.Go(w.logIn)
+		both.Go(func() error { return w.driver.Load(ctx) })
+		return both.Wait()
 	case Warm:
 		return errors.Join(w.crowd.Gather(ctx), w.warm())
 	case Play:

@@ -63,6 +63,10 @@ type Host struct {
 	steal stealMeter
 	agent *Agent
 
+	// creating guards created, which is nil unless Create has made the cluster here.
+	creating sync.Mutex
+	created  *Created
+
 	mu      sync.Mutex
 	site    *dev.Site
 	admin   *rest.Admin
@@ -107,7 +111,7 @@ func (h *Host) Staff(roster Roster, deaths *[]Death) error {
 }
 
 func (h *Host) open(roster *Roster) error {
-	dir, err := h.agent.folder(roster.Run)
+	site, err := h.siteOf(roster)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err != nil || h.site != nil {
@@ -117,16 +121,19 @@ func (h *Host) open(roster *Roster) error {
 	if err := errors.Join(err, checkSpecs(roster.Seeds...)); err != nil {
 		return err
 	}
-	binary := h.agent.config.Binary
-	if binary == "" {
-		if binary, err = dev.FindBinary(); err != nil {
-			return err
-		}
-	}
-	h.site = &dev.Site{Binary: binary, Dir: dir, Bundle: &roster.Bundle, NoDelays: roster.NoDelays, Seeds: roster.Seeds, TLS: roster.TLS}
+	h.site = site
 	h.admin = rest.NewAdmin(roster.Bundle.AdminToken, trust)
 	go h.watchMemory()
 	return nil
+}
+
+func (h *Host) siteOf(roster *Roster) (*dev.Site, error) {
+	dir, err := h.agent.folder(roster.Run)
+	binary := h.agent.config.Binary
+	if err == nil && binary == "" {
+		binary, err = dev.FindBinary()
+	}
+	return &dev.Site{Binary: binary, Dir: dir, Bundle: &roster.Bundle, NoDelays: roster.NoDelays, Seeds: roster.Seeds, TLS: roster.TLS}, err
 }
 
 func checkSpecs(specs ...dev.Spec) error {
@@ -164,10 +171,14 @@ func (h *Host) launch(p *proxy, first bool) error {
 	if !first {
 		return h.start(p)
 	}
-	if err := p.Bootstrap(); err != nil {
-		return err
+	h.creating.Lock()
+	defer h.creating.Unlock()
+	if h.created == nil {
+		if err := p.Bootstrap(); err != nil {
+			return err
+		}
 	}
-	if err := h.start(p); err != nil {
+	if err := h.start(p); err != nil || h.created != nil && h.created.Baseline {
 		return err
 	}
 	return p.Found(h.agent.ctx)

@@ -140,7 +140,7 @@ func openSale(ctx context.Context, t *Target) (*sale, error) {
 	if err := trustIssuer(ctx, t); err != nil {
 		return nil, err
 	}
-	if err := t.Cluster.Deploy(ctx, shop.Module, shop.Source); err != nil {
+	if err := t.Cluster.Deploy(ctx, shop.Module, shop.PlainSource); err != nil {
 		return nil, err
 	}
 	values := map[string][]byte{saleCounter: shop.NewCounter(0), salePrices: shop.NewPrices(0)}

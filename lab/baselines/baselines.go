@@ -20,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/invariants"
 	"github.com/halden-market/fletch/lab/load"
 	"github.com/halden-market/fletch/lab/report"
@@ -91,7 +92,10 @@ func measure(ctx context.Context, site *site, db database, layout *workload.Layo
 		return nil, err
 	}
 	r := report.Begin(layout, 1)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	front := &front{database: db}
+	front.timers = &timers{ctx: ctx, serve: func(op *workload.Op) object.Outcome { return front.pass(everywhere, op) }}
 	driver := load.New(load.Config{
 		System: front, Shoppers: layout.Shoppers(allRegions(layout)), Directory: directory(layout), History: writer, Delays: true,
 	})
@@ -99,7 +103,7 @@ func measure(ctx context.Context, site *site, db database, layout *workload.Layo
 	if err = errors.Join(err, writer.Close(), site.checkAlive()); err != nil {
 		return nil, err
 	}
-	return r, check(path, r)
+	return r, check(path, layout, r)
 }
 
 func play(ctx context.Context, driver *load.Driver, site *site, front *front, layout *workload.Layout) ([]report.Phase, error) {
@@ -129,18 +133,20 @@ func play(ctx context.Context, driver *load.Driver, site *site, front *front, la
 
 // check replays the history with the shop's own procedures, so it also shows
 // that those written in SQL do the same. Then it checks the shop's invariants.
-func check(path string, r *report.Report) error {
+func check(path string, layout *workload.Layout, r *report.Report) error {
 	records, err := history.Load(path)
 	if err != nil {
 		return err
 	}
-	verdict := invariants.AuditHistory(history.Pack(records, history.Options{Call: callShop, CallsUpdate: true}))
-	r.OK = verdict.OK()
+	packed := history.Pack(records, history.Options{Call: compile(layout).call, CallsUpdate: true})
+	followups.Audit(packed, r)
+	verdict := invariants.AuditHistory(packed)
 	r.CheckedOps = verdict.Checked
 	r.UnknownOps = verdict.Unknown
 	for _, violation := range verdict.Violations {
 		r.Violations = append(r.Violations, violation.String())
 	}
+	r.OK = len(r.Violations) == 0
 	return nil
 }
 
@@ -157,6 +163,7 @@ func allRegions(layout *workload.Layout) []int {
 type front struct {
 	database
 	admission admission
+	timers    *timers
 	// playing is false while objects are loaded and read back, which need not cross the world.
 	playing atomic.Bool
 }
@@ -172,16 +179,30 @@ func directory(layout *workload.Layout) load.Directory {
 }
 
 func (f *front) Attempt(address string, op *workload.Op) load.Reply {
+	if op.Kind == workload.FollowUp {
+		return load.Reply{Outcome: f.timers.outcome(op.ID)}
+	}
 	number, _, _ := strings.Cut(address, "/")
 	region, _ := strconv.Atoi(number)
 	if !f.playing.Load() {
 		region = everywhere
 	}
-	reply := load.Reply{Outcome: f.admission.pass(op.Keys[:op.Writes], func() object.Outcome { return f.serve(region, op) })}
+	admitted := *op // her token is taken as checked, at no cost
+	admitted.Operation = *op.Running()
+	admitted.User = nil
+	reply := load.Reply{Outcome: f.pass(region, &admitted)}
+	if err := op.Complete(&reply.Outcome); err != nil {
+		return load.Reply{Outcome: unknown(err)}
+	}
+	f.timers.set(op, reply.FollowUps)
 	if reply.Status == object.Overloaded {
 		reply.RetryAfter = time.Second
 	}
 	return reply
+}
+
+func (f *front) pass(region int, op *workload.Op) object.Outcome {
+	return f.admission.pass(op.Keys[:op.Writes], func() object.Outcome { return f.serve(region, op) })
 }
 
 // waitLimit bounds one request to a database. It is long, because one that is cut

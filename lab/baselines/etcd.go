@@ -16,6 +16,7 @@ import (
 // crosses the world once however often it reads and tries. It batches both reads and writes.
 type etcd struct {
 	region  int
+	shop    procedures
 	clients []pb.KVClient
 	reads   *batcher[*etcdRead]
 	writes  *writeQueue
@@ -26,9 +27,9 @@ type etcdRead struct {
 	got object.Value
 }
 
-func newEtcd(site *site, leader member) (*etcd, error) {
+func newEtcd(site *site, leader member, shop procedures) (*etcd, error) {
 	const connections = 8 // each has one goroutine that writes, on either side
-	e := &etcd{region: leader.region}
+	e := &etcd{region: leader.region, shop: shop}
 	e.reads = newBatcher(e.read)
 	e.writes = newWriteQueue(e.write)
 	for range connections {
@@ -86,6 +87,9 @@ func (e *etcd) write(ops []*object.Operation) []object.Outcome {
 	for _, op := range ops {
 		rows.need(op.Keys...)
 		rows.need(receiptKey(op))
+		if expires(op) {
+			rows.need(timerKey(op.ID))
+		}
 	}
 	for {
 		outcomes, committed, err := e.try(rows, ops)
@@ -106,7 +110,7 @@ func (e *etcd) try(rows *rows, ops []*object.Operation) (outcomes []object.Outco
 	rows.fill(response)
 	outcomes = make([]object.Outcome, len(ops))
 	for i, op := range ops {
-		if outcomes[i], err = rows.run(op); err != nil {
+		if outcomes[i], err = rows.run(e.shop, op); err != nil {
 			return nil, false, err
 		}
 	}
@@ -115,6 +119,8 @@ func (e *etcd) try(rows *rows, ops []*object.Operation) (outcomes []object.Outco
 }
 
 func receiptKey(op *object.Operation) object.Key { return "!receipt/" + object.Key(op.ID[:]) }
+
+func timerKey(id object.OpID) object.Key { return "!timer/" + object.Key(id[:]) }
 
 // rows is the application's copy of the keys in one batch.
 type rows struct {
@@ -161,7 +167,7 @@ func (rs *rows) fill(response *pb.TxnResponse) {
 }
 
 // run applies an operation to the rows, unless they have its receipt.
-func (rs *rows) run(op *object.Operation) (outcome object.Outcome, err error) {
+func (rs *rows) run(procedures procedures, op *object.Operation) (outcome object.Outcome, err error) {
 	receipt := rs.byKey[receiptKey(op)]
 	if receipt.Version != 0 {
 		_, err := outcome.UnmarshalMsg(receipt.JSON)
@@ -173,9 +179,13 @@ func (rs *rows) run(op *object.Operation) (outcome object.Outcome, err error) {
 	}
 	var effects object.Effects
 	if op.Call != nil {
-		effects = callShop(object.Context{}, op, values)
+		effects = procedures.call(contextOf(op), op, values)
+		err = rs.keepTimers(op, effects.Outcome.FollowUps)
 	} else {
 		effects = op.Txn.Run(op.Keys, values)
+	}
+	if err != nil {
+		return outcome, err
 	}
 	for _, put := range effects.Puts {
 		rs.byKey[op.Keys[put.Key]].set(put.Value)
@@ -188,6 +198,22 @@ func (rs *rows) run(op *object.Operation) (outcome object.Outcome, err error) {
 	encoded, err := outcome.MarshalMsg(nil)
 	receipt.set(encoded)
 	return outcome, err
+}
+
+// keepTimers stores the timers that a call has made, and drops its own.
+func (rs *rows) keepTimers(op *object.Operation, made []*object.FollowUp) error {
+	if expires(op) {
+		rs.byKey[timerKey(op.ID)].set(nil)
+	}
+	for _, f := range made {
+		encoded, err := f.MarshalMsg(nil)
+		if err != nil {
+			return err
+		}
+		rs.need(timerKey(f.ID))
+		rs.byKey[timerKey(f.ID)].set(encoded)
+	}
+	return nil
 }
 
 // set writes the row, or with no bytes deletes it.

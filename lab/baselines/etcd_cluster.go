@@ -88,7 +88,7 @@ func startEtcd(ctx context.Context, site *site, config Config) (database, error)
 	if err := site.await(ctx, "etcd's leader", func() error { return leadFromFirst(ctx, connections) }); err != nil {
 		return nil, err
 	}
-	return newEtcd(site, members[0])
+	return newEtcd(site, members[0], compile(config.Layout))
 }
 
 func (m member) argv(program string, trusted *authority, all []member) []string {

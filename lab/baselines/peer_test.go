@@ -33,6 +33,7 @@ func configure(t *testing.T, name string) Config {
 	if config.Layout, err = w.Lay(3, 2); err != nil {
 		t.Fatal(err)
 	}
+	config.Layout.UsePlainShop()
 	if name == Etcd {
 		config.Etcd, _ = filepath.Abs("../../bin/etcd")
 		if _, err := os.Stat(config.Etcd); err != nil {
@@ -64,6 +65,28 @@ func TestPeersKeepThePromises(t *testing.T) {
 				if c := phase.Classes[class]; c.Count == 0 || c.P50Floors < 1 {
 					t.Errorf("%s: %+v", class, c)
 				}
+			}
+		})
+	}
+}
+
+// Holds of 1.2 s end among the checkouts that come for them after a second.
+func TestPeersExpireHoldsAndCheckTheTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	for _, name := range []string{Etcd, Postgres, PostgresRegional} {
+		t.Run(name, func(t *testing.T) {
+			config := configure(t, name)
+			config.Layout.Plain, config.Layout.Users = false, true
+			config.Layout.Carts, config.Layout.SeatsPerBlock, config.Layout.BlocksPerEvent = 24, 200, 1
+			config.Layout.Phases[0].HoldFor = 1.2
+			r, err := Run(t.Context(), name, config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if f := r.FollowUps; !r.OK || r.UnknownOps > 0 || f == nil || f.Ran != f.Scheduled || f.Rejected == 0 || f.Rejected == f.Ran {
+				t.Error(r)
 			}
 		})
 	}

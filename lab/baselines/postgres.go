@@ -22,6 +22,8 @@ import (
 type postgres struct {
 	primaries []*primary
 	onSale    map[int]bool // the events of the workload's sales
+	shop      procedures
+	plain     bool
 }
 
 type primary struct {
@@ -53,12 +55,22 @@ func (p *postgres) loaded(ctx context.Context) error {
 
 func (p *postgres) serve(from int, op *workload.Op) object.Outcome {
 	if !op.IsRead() {
-		return p.write(from, op)
+		return p.write(from, p.dated(op))
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
 	defer cancel()
 	home := p.home(op.Keys[0])
 	return travel(from, home.region, func() object.Outcome { return home.read(ctx, op.Keys[0]) })
+}
+
+// dated gives a hold or a checkout the time.
+func (p *postgres) dated(op *workload.Op) *workload.Op {
+	if p.plain || op.Call == nil || op.Kind != workload.Checkout && op.Call.Function != shop.Hold {
+		return op
+	}
+	dated := *op
+	dated.Call = &object.Call{Module: op.Call.Module, Function: op.Call.Function, Args: p.shop.dated(op)}
+	return &dated
 }
 
 func procedureOf(op *workload.Op) (function string, args []byte) {

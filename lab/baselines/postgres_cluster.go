@@ -64,7 +64,7 @@ func startPostgres(ctx context.Context, site *site, config Config, regions []int
 	if err := in.makeTemplate(ctx); err != nil {
 		return nil, err
 	}
-	db := &postgres{primaries: make([]*primary, len(regions)), onSale: map[int]bool{}}
+	db := &postgres{primaries: make([]*primary, len(regions)), onSale: map[int]bool{}, shop: compile(config.Layout), plain: config.Layout.Plain}
 	for _, phase := range config.Layout.Phases {
 		for _, sale := range phase.Sales {
 			db.onSale[sale.Event%config.Layout.Events] = true

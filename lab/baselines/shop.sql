@@ -4,7 +4,8 @@
 -- cart, blocks, counters, price book, and stores a receipt. All take the same parameters:
 --   op      the operation's ID
 --   keys    in that same order
---   args    as in the shop's README, and trusted to be valid
+--   args    as in the shop's README, and trusted to be valid. Unless the shop is the plain one, the application
+--           adds the time as `at`, and for a hold `until` and `timer`
 --   guests  the rows that other primaries have lent, by key; their new states go in the receipt
 -- They decide before they change anything, so a rejection needs no subtransaction.
 
@@ -20,6 +21,7 @@ CREATE TABLE blocks (
 CREATE TABLE counters (key text PRIMARY KEY, version bigint, event int, sold int, revenue bigint, loan uuid) WITH (fillfactor = 30);
 CREATE TABLE price_books (key text PRIMARY KEY, version bigint, event int, revision int, tiers bigint[]) WITH (fillfactor = 70);
 CREATE TABLE receipts (id uuid PRIMARY KEY, rejection text, result json, versions bigint[], guests jsonb);
+CREATE TABLE timers (id uuid PRIMARY KEY, keys text[], reserve uuid); -- an ID is dated when it is due
 
 -- recall waits for any duplicate that is under way, and finds its receipt.
 CREATE FUNCTION recall(op uuid, OUT receipt receipts) LANGUAGE plpgsql AS $$
@@ -71,7 +73,7 @@ CREATE FUNCTION hold(op uuid, keys text[], args jsonb, guests jsonb) RETURNS rec
 DECLARE
     earlier receipts := recall(op);
     wanted int := args['seats'];
-    cart carts; block blocks; taken record; total int; rejection text;
+    cart carts; block blocks; taken record; total int; rejection text; reserves jsonb; result json;
 BEGIN
     IF earlier.id IS NOT NULL THEN RETURN earlier; END IF;
     cart := lock_cart(keys[1], guests);
@@ -87,16 +89,63 @@ BEGIN
 
     taken := take_seats(block.map, wanted);
     UPDATE blocks SET version = version + 1, free = free - wanted, held = held + wanted, map = taken.map WHERE key = block.key;
+    reserves := coalesce(cart.holds[block.key]['reserves'], '{}');
     cart.holds[block.key] := jsonb_build_object('count', total, 'seats', coalesce(cart.holds[block.key]['seats'], '[]') || taken.seats);
     cart.version := cart.version + 1;
-    RETURN conclude(op, NULL, json_build_object('block', block.key, 'count', wanted, 'seats', taken.seats),
-        ARRAY[cart.version, block.version + 1], save_cart(cart, guests));
+    IF args ? 'at' THEN
+        reserves[op::text] := jsonb_build_object('count', wanted, 'seats', taken.seats, 'until', args['until']);
+        cart.holds[block.key]['reserves'] := reserves;
+        INSERT INTO timers VALUES ((args ->> 'timer')::uuid, keys, op);
+        result := json_build_object('block', block.key, 'count', wanted, 'seats', taken.seats,
+            'at', args['at'], 'until', args['until'], 'timer', args['timer']);
+    ELSE
+        result := json_build_object('block', block.key, 'count', wanted, 'seats', taken.seats);
+    END IF;
+    RETURN conclude(op, NULL, result, ARRAY[cart.version, block.version + 1], save_cart(cart, guests));
+END $$;
+
+-- give_back frees some held seats of a block, and returns the line that says so.
+CREATE FUNCTION give_back(block blocks, hold jsonb) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+    given int := hold['count'];
+BEGIN
+    FOR i IN 0 .. jsonb_array_length(hold['seats']) - 1 LOOP
+        block.map := set_bit(block.map, hold['seats'][i]::int - 1, 0);
+    END LOOP;
+    UPDATE blocks SET version = version + 1, free = free + given, held = held - given, map = block.map WHERE key = block.key;
+    RETURN json_build_object('block', block.key, 'count', given, 'seats', hold['seats']);
+END $$;
+
+CREATE FUNCTION expire(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
+DECLARE
+    earlier receipts := recall(op);
+    cart carts; block blocks; hold jsonb; ended jsonb; remaining int;
+BEGIN
+    IF earlier.id IS NOT NULL THEN RETURN earlier; END IF;
+    DELETE FROM timers WHERE id = op;
+    cart := lock_cart(keys[1], guests);
+    SELECT * INTO STRICT block FROM blocks WHERE key = keys[2] AND loan IS NULL FOR UPDATE;
+    hold := cart.holds[block.key];
+    ended := hold['reserves'][args ->> 'reserve'];
+    IF ended IS NULL THEN
+        RETURN conclude(op, 'nothing held', NULL, ARRAY[cart.version, block.version]);
+    END IF;
+
+    remaining := hold['count']::int - ended['count']::int;
+    IF remaining = 0 THEN
+        cart.holds := cart.holds - block.key;
+    ELSE
+        cart.holds[block.key] := jsonb_build_object('count', remaining, 'reserves', hold['reserves'] - (args ->> 'reserve'), 'seats',
+            jsonb_path_query_array(hold['seats'], '$[*] ? (!(@ == $ended[*]))', jsonb_build_object('ended', ended['seats'])));
+    END IF;
+    cart.version := cart.version + 1;
+    RETURN conclude(op, NULL, give_back(block, ended), ARRAY[cart.version, block.version + 1], save_cart(cart, guests));
 END $$;
 
 CREATE FUNCTION release(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
 DECLARE
     earlier receipts := recall(op);
-    cart carts; block blocks; hold jsonb; given int;
+    cart carts; block blocks; hold jsonb;
 BEGIN
     IF earlier.id IS NOT NULL THEN RETURN earlier; END IF;
     cart := lock_cart(keys[1], guests);
@@ -106,15 +155,9 @@ BEGIN
         RETURN conclude(op, 'nothing held', NULL, ARRAY[cart.version, block.version]);
     END IF;
 
-    given := hold['count'];
-    FOR i IN 0 .. jsonb_array_length(hold['seats']) - 1 LOOP
-        block.map := set_bit(block.map, hold['seats'][i]::int - 1, 0);
-    END LOOP;
-    UPDATE blocks SET version = version + 1, free = free + given, held = held - given, map = block.map WHERE key = block.key;
     cart.holds := cart.holds - block.key;
     cart.version := cart.version + 1;
-    RETURN conclude(op, NULL, json_build_object('block', block.key, 'count', given, 'seats', hold['seats']),
-        ARRAY[cart.version, block.version + 1], save_cart(cart, guests));
+    RETURN conclude(op, NULL, give_back(block, hold), ARRAY[cart.version, block.version + 1], save_cart(cart, guests));
 END $$;
 
 CREATE FUNCTION checkout(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$
@@ -124,7 +167,7 @@ DECLARE
     versions bigint[] := array_fill(0, ARRAY[cardinality(keys)]);
     cart carts; block blocks; counter counters; book price_books; taken record; rejection text;
     chosen blocks[]; tills counters[] := '{}'; lines json[];
-    bought int; numbers jsonb; price bigint; total bigint := 0;
+    bought int; numbers jsonb; price bigint; total bigint := 0; result json;
 BEGIN
     IF earlier.id IS NOT NULL THEN RETURN earlier; END IF;
     cart := lock_cart(keys[1], guests);
@@ -139,6 +182,9 @@ BEGIN
         chosen[array_position(keys, block.key)] := block;
         IF block.free < outright THEN rejection := 'sold out'; END IF;
         IF outright IS NULL AND NOT cart.holds ? block.key THEN rejection := 'nothing held'; END IF;
+        IF outright IS NULL AND args ? 'at' AND jsonb_path_exists(cart.holds[block.key], '$.reserves.*.until ? (@ <= $at)', args) THEN
+            rejection := 'hold expired; the time is ' || (args ->> 'at');
+        END IF;
     END LOOP;
     FOR counter IN
         (SELECT * FROM (SELECT * FROM counters WHERE key = ANY (keys) ORDER BY key FOR UPDATE) AS own)
@@ -199,7 +245,9 @@ BEGIN
     cart.version := cart.version + 1;
     cart.orders := cart.orders + 1;
     cart.spent := cart.spent + total;
-    RETURN conclude(op, NULL, json_build_object('total', total, 'lines', lines), versions, save_cart(cart, guests));
+    result := CASE WHEN args ? 'at' THEN json_build_object('total', total, 'lines', lines, 'at', args['at'])
+        ELSE json_build_object('total', total, 'lines', lines) END;
+    RETURN conclude(op, NULL, result, versions, save_cart(cart, guests));
 END $$;
 
 CREATE FUNCTION edit_cart(op uuid, keys text[], args jsonb, guests jsonb) RETURNS receipts LANGUAGE plpgsql AS $$

@@ -67,7 +67,7 @@ func start(b *testing.B) *cluster {
 		return atlas.JoinRequest{Name: name, Region: workload.RegionName(i % regions), PublicKey: []byte(name)}
 	}
 	first := atlas.Bootstrap(joinRequest(0), atlas.DefaultSettings(), nil)
-	must(b, first.Do(atlas.Command{Deploy: &atlas.Module{Name: shop.Module, Source: shop.Source}}))
+	must(b, first.Do(atlas.Command{Deploy: &atlas.Module{Name: shop.Module, Source: shop.PlainSource}}))
 	for i := 1; i < regions*perRegion; i++ {
 		must(b, first.Do(atlas.Command{Join: new(joinRequest(i))}))
 	}

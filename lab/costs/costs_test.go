@@ -50,6 +50,7 @@ func measure(b *testing.B, name string, sale, each float64, length, gap time.Dur
 	}
 	layout, err := w.Lay(regions, perRegion)
 	must(b, err)
+	layout.UsePlainShop()
 	for b.Loop() {
 		c := start(b)
 		c.stock(b, layout)

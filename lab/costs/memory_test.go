@@ -31,6 +31,7 @@ func BenchmarkMemory(b *testing.B) {
 	w.Phases[0].Seconds = 60*float64(*minutes) + 1
 	layout, err := w.Lay(regions, perRegion)
 	must(b, err)
+	layout.UsePlainShop()
 	for b.Loop() {
 		c, shoppers := start(b), layout.Shoppers([]int{0, 1, 2, 3, 4})
 		scales := scales{cluster: c, replicas: layout.Objects() * atlas.DefaultSettings().Replicas, empty: c.weigh()}

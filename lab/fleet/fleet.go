@@ -120,6 +120,21 @@ func (f *Fleet) add(region int, on *Machine) (m *Member, err error) {
 	return m, nil
 }
 
+// Create has the first proxy's program make the cluster, with other tokens and another authority than
+// the fleet was planned with. It must come before Start.
+func (f *Fleet) Create(ctx context.Context, waitLimit time.Duration) (agent.Created, error) {
+	first := f.members[0]
+	roster := agent.Roster{Run: f.config.Run, Access: f.config.Access, Proxies: []dev.Spec{first.Spec}}
+	created, err := agent.Retry[agent.Created](ctx, first.machine.Link, waitLimit, "Host.Create", roster)
+	if err != nil {
+		return created, err
+	}
+	f.config.Bundle = created.Bundle
+	trust, err := f.config.Trust()
+	f.admin = rest.NewAdmin(created.Bundle.AdminToken, trust)
+	return created, err
+}
+
 // Start starts every proxy, waiting some time for machines that are not up yet.
 // Until the context ends, it keeps reminding the machines of their proxies.
 func (f *Fleet) Start(ctx context.Context, waitLimit time.Duration) error {

@@ -8,6 +8,7 @@ package followups
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,10 @@ import (
 
 // clockSlack is how far the clocks of two shelves may differ before a call counts as early.
 const clockSlack = 500 * time.Millisecond
+
+// usualWait is the longest that a call's maker is taken to have waited before it ran. A call that is
+// asked about too soon is only asked about again.
+const usualWait = time.Second
 
 // Ledger has the calls that are known to be scheduled, and have not been asked about. Any goroutine may use it.
 type Ledger struct {
@@ -44,19 +49,31 @@ func (l *Ledger) Enter(op *workload.Op, r *history.Record) {
 			continue
 		}
 		delay := time.Duration(f.Due()-r.Outcome.Context.Now) * time.Millisecond
-		call := op.Scheduled(f, op.Earliest+max(delay-clockSlack, 0))
+		call := op.Scheduled(f, op.Earliest+max(delay-clockSlack, 0), op.Earliest+min(r.Answered-op.Earliest, usualWait)+delay)
 		l.mu.Lock()
 		l.calls = append(l.calls, call)
 		l.mu.Unlock()
 	}
 }
 
-// Take hands over the calls, earliest first. Ask about none before its Earliest.
-func (l *Ledger) Take() (calls []*workload.Op) {
+// Take hands over all calls, in the order in which they are due. Ask about none before its Due.
+func (l *Ledger) Take() []*workload.Op { return l.takeDueBy(math.MaxInt64) }
+
+// TakeAgeing hands over the calls whose receipts, which last so long, are in the second half of their life.
+func (l *Ledger) TakeAgeing(now, receipts time.Duration) []*workload.Op {
+	return l.takeDueBy(now - receipts/2)
+}
+
+func (l *Ledger) takeDueBy(by time.Duration) (calls []*workload.Op) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	calls, l.calls = l.calls, nil
-	slices.SortStableFunc(calls, func(a, b *workload.Op) int { return cmp.Compare(a.Earliest, b.Earliest) })
+	l.calls = slices.DeleteFunc(l.calls, func(call *workload.Op) bool {
+		if call.Due <= by {
+			calls = append(calls, call)
+		}
+		return call.Due <= by
+	})
+	l.mu.Unlock()
+	slices.SortStableFunc(calls, func(a, b *workload.Op) int { return cmp.Compare(a.Due, b.Due) })
 	return calls
 }
 

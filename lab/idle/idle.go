@@ -71,7 +71,7 @@ type subject struct {
 // Measure starts a cluster, measures its first proxy, and stops it.
 func Measure(ctx context.Context, o Options) (*Report, error) {
 	cluster, err := dev.Start(ctx, dev.Options{
-		Binary: o.Binary, Dir: o.Dir, Regions: 3, Proxies: 2, TLS: true, Modules: map[string]string{shop.Module: shop.Source},
+		Binary: o.Binary, Dir: o.Dir, Regions: 3, Proxies: 2, TLS: true, Modules: map[string]string{shop.Module: shop.PlainSource},
 	})
 	if err != nil {
 		return nil, err

@@ -132,18 +132,18 @@ func (d *day) record(op *object.Operation, outcome object.Outcome, wait time.Dur
 }
 
 func audit(t testing.TB, records []history.Record) {
-	report, err := Audit(records, history.Options{})
+	report, err := Audit(shop.PlainSource, records, history.Options{})
 	if err != nil || !report.OK() {
 		t.Fatal(err, report)
 	}
 }
 
 func TestAnHonestDayPasses(t *testing.T) {
-	audit(t, play(t, shop.Source, 2, 200, 3000))
+	audit(t, play(t, shop.PlainSource, 2, 200, 3000))
 }
 
 func TestAllowsForUnknownOutcomesAndResends(t *testing.T) {
-	records := play(t, shop.Source, 2, 200, 1000)
+	records := play(t, shop.PlainSource, 2, 200, 1000)
 	for i := range records {
 		switch r := &records[i]; {
 		case r.Op.Call == nil:
@@ -176,16 +176,16 @@ func TestCatchesACrookedShop(t *testing.T) {
 		{`held["count"] += count`, `held["count"] += count + 1`, Unbalanced, "by the carts"},
 	} {
 		t.Run(c.line, func(t *testing.T) {
-			if !strings.Contains(shop.Source, c.line) {
+			if !strings.Contains(shop.PlainSource, c.line) {
 				t.Fatal("the shop has no such line")
 			}
-			expect(t, play(t, strings.Replace(shop.Source, c.line, c.crooked, 1), 2, 100, 1500), c.kind, c.says)
+			expect(t, play(t, strings.Replace(shop.PlainSource, c.line, c.crooked, 1), 2, 100, 1500), c.kind, c.says)
 		})
 	}
 }
 
 func TestCatchesADoctoredHistory(t *testing.T) {
-	records := play(t, shop.Source, 2, 100, 1000)
+	records := play(t, shop.PlainSource, 2, 100, 1000)
 	order := slices.IndexFunc(records, func(r history.Record) bool {
 		return r.Op.Call != nil && r.Op.Call.Function == shop.Checkout && strings.Contains(string(r.Outcome.Result), `"seats":[1`)
 	})
@@ -203,7 +203,7 @@ func TestCatchesADoctoredHistory(t *testing.T) {
 
 func expect(t *testing.T, records []history.Record, kind history.Kind, says string) {
 	t.Helper()
-	options, err := Options(history.Options{})
+	options, err := Options(shop.PlainSource, history.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

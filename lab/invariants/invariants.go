@@ -33,11 +33,11 @@ const (
 	NotArrived   history.Kind = "totals or prices did not arrive"
 )
 
-// Options are those with which to check a history of the shop and its allotments. Its only
-// error is a module that does not compile.
-func Options(options history.Options) (history.Options, error) {
+// Options are those with which to check a history of the shop, which has that source, and of its
+// allotments. Its only error is a module that does not compile.
+func Options(shopSource string, options history.Options) (history.Options, error) {
 	modules := map[string]*procedure.Module{}
-	for name, source := range map[string]string{shop.Module: shop.Source, allot.Module: allot.Source} {
+	for name, source := range map[string]string{shop.Module: shopSource, allot.Module: allot.Source} {
 		module, err := procedure.Compile(name, source)
 		if err != nil {
 			return options, fmt.Errorf("compiling %s: %w", name, err)
@@ -67,8 +67,8 @@ type Block struct {
 }
 
 // Audit is AuditHistory for records that fit in memory as they are.
-func Audit(records []history.Record, options history.Options) (*Verdict, error) {
-	options, err := Options(options)
+func Audit(shopSource string, records []history.Record, options history.Options) (*Verdict, error) {
+	options, err := Options(shopSource, options)
 	if err != nil {
 		return nil, err
 	}

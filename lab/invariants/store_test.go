@@ -57,7 +57,7 @@ func TestFindsAMistakeOfTheStoreOnABadDay(t *testing.T) {
 					}
 					return outcome
 				}
-				verdict, err := Audit(day.play(t), history.Options{Patience: 100_000})
+				verdict, err := Audit(shop.PlainSource, day.play(t), history.Options{Patience: 100_000})
 				if err != nil || !made {
 					t.Fatalf("the mistake was made: %t; %v", made, err)
 				}

@@ -53,6 +53,7 @@ func (d badDay) play(t *testing.T) (records []history.Record) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	layout.UsePlainShop()
 	err = synthetic.Play(synthetic.Config{
 		Layout: layout, NoFinalRead: d.noFinalRead, Store: d.store,
 		Trouble: synthetic.Trouble{From: time.Second, For: 3 * time.Second, Delay: time.Second, Dropped: d.dropped, Unanswered: d.unanswered},
@@ -66,7 +67,7 @@ func (d badDay) play(t *testing.T) (records []history.Record) {
 
 // replay leaves out the books, so that they cannot cover for the checker.
 func replay(t *testing.T, records []history.Record, patience int) *history.Report {
-	options, err := Options(history.Options{Patience: patience})
+	options, err := Options(shop.PlainSource, history.Options{Patience: patience})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -68,6 +68,8 @@ type Config struct {
 	Delays bool
 	// Direct sends operations where replies have said. A region's shoppers share what they learn.
 	Direct bool
+	// Batches says that the system takes transactions that only read, and many at once.
+	Batches bool
 	// Rules are those of the contract if zero.
 	Rules Rules
 	// Receipts is how long the system remembers a write's outcome; 0 means for ever.
@@ -142,7 +144,7 @@ func (d *Driver) Route(directory Directory) { d.routes.set(directory) }
 func (d *Driver) Load(ctx context.Context) error {
 	rules := d.setupRules()
 	rules.loyal = true
-	if err := d.atEveryProxy(ctx, 16, rules, d.config.Shoppers.Stock); err != nil {
+	if err := d.atEveryProxy(ctx, d.setupWidth(), rules, d.config.Shoppers.Stock); err != nil {
 		return err
 	}
 	return d.atEveryProxy(ctx, 1, rules, d.config.Shoppers.Openings)
@@ -150,7 +152,21 @@ func (d *Driver) Load(ctx context.Context) error {
 
 // Audit reads every object that the shoppers' regions have.
 func (d *Driver) Audit(ctx context.Context) error {
-	return d.atEveryProxy(ctx, 16, d.setupRules(), d.config.Shoppers.Inventory)
+	inventory := d.config.Shoppers.Inventory
+	if d.config.Batches {
+		inventory = d.config.Shoppers.InventoryInBatches
+	}
+	return d.atEveryProxy(ctx, d.setupWidth(), d.setupRules(), inventory)
+}
+
+// setupWidth is how many transactions a proxy is given at once, to load or to read back. Each
+// waits for another region, so it takes many to keep the proxy busy.
+func (d *Driver) setupWidth() int {
+	const least, most = 16, 96
+	if !d.config.Batches {
+		return least
+	}
+	return min(max(d.config.Attempts/2/max(len(d.config.Shoppers.Seats()), 1), least), most)
 }
 
 func (d *Driver) setupRules() Rules {
@@ -258,10 +274,19 @@ func (d *Driver) land(op *workload.Op, record *history.Record) {
 		return
 	}
 	d.scheduled.Enter(op, record)
+	for r := range Kept(op, record) {
+		d.config.History.Write(r)
+	}
+}
+
+// Kept yields what a history keeps of an operation's record: whole values only of the final reads.
+func Kept(op *workload.Op, record *history.Record) iter.Seq[*history.Record] {
 	if op.Kind != workload.Audit {
 		record.Shrink()
+	} else if op.Txn != nil {
+		return record.Reads()
 	}
-	d.config.History.Write(record)
+	return func(yield func(*history.Record) bool) { yield(record) }
 }
 
 func newID() object.OpID {

@@ -71,7 +71,7 @@ func (d *Driver) fly(ctx context.Context, op *workload.Op, due time.Duration, ru
 	d.flying.Add(1)
 	now := d.Now()
 	f.mu.Lock()
-	f.record = history.Begin(&op.Operation, now)
+	f.record = history.Begin(op.Running(), now)
 	f.left = now
 	f.timer = time.AfterFunc(rules.Silence, f.wake)
 	first := f.aim(now)

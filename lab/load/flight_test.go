@@ -41,6 +41,7 @@ func newStage(t *testing.T, slots int, script func(n int, address string) Reply,
 	if err != nil {
 		t.Fatal(err)
 	}
+	layout.UsePlainShop()
 	directory := make(Directory, 4)
 	for i := range 16 {
 		directory[i/4] = append(directory[i/4], fmt.Sprint(i/4, ".", i%4))

@@ -12,6 +12,9 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
+// timeToRun is how long after its time a call has usually committed.
+const timeToRun = 500 * time.Millisecond
+
 // followUp learns the outcome of every call that has been scheduled, and of those that they schedule in turn.
 func (d *Driver) followUp(ctx context.Context) error {
 	deadline := d.Now() + followups.Patience
@@ -21,7 +24,7 @@ func (d *Driver) followUp(ctx context.Context) error {
 		if len(calls) == 0 {
 			return nil
 		}
-		if max(d.Now(), calls[len(calls)-1].Earliest) > deadline {
+		if max(d.Now(), calls[len(calls)-1].Due) > deadline {
 			return errors.New("follow-ups are still pending long after the play")
 		}
 		if err := d.askAbout(ctx, calls); err != nil {
@@ -35,7 +38,7 @@ func (d *Driver) askAbout(ctx context.Context, calls []*workload.Op) error {
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(width)
 	for _, op := range calls {
-		if wait := op.Earliest - d.Now(); wait > 0 {
+		if wait := op.Due + timeToRun - d.Now(); wait > 0 {
 			select {
 			case <-time.After(wait):
 			case <-ctx.Done():

@@ -99,6 +99,7 @@ func (f *flight) sample(end ending, start time.Duration) report.Sample {
 		s.Wait = report.MicrosOf(end.at - f.due)
 		s.Rejected = end.status != object.Succeeded
 		s.Faulty = end.faulty
+		s.Outlasted = s.Rejected && op.Outlasted(end.at-start)
 	}
 	return s
 }
@@ -114,7 +115,7 @@ func (d *Driver) note(s report.Sample) {
 	}
 	page := &d.samples[len(d.samples)-1]
 	*page = append(*page, s)
-	if s.Class.Activity == workload.Buying && !s.Rejected {
+	if s.Class.Activity == workload.Buying && (!s.Rejected || s.Outlasted) {
 		d.checkouts.add(s.Wait)
 	}
 }

@@ -13,7 +13,8 @@ import (
 
 // askInTime does Resolve's work for the writes that cannot wait for it, until stop is called.
 // Only its receipt can tell how a write ended, and without one the checker must guess. So
-// a write is sent again once half of its receipt's life has passed. Shorter runs are not touched.
+// a write is sent again once half of its receipt's life has passed, and a follow-up is asked about
+// then. Shorter runs are not touched.
 func (d *Driver) askInTime(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped := make(chan struct{})
@@ -22,7 +23,7 @@ func (d *Driver) askInTime(ctx context.Context) (stop func()) {
 		var asking errgroup.Group
 		asking.SetLimit(256)
 		for tick := time.Tick(time.Second); d.config.Receipts > 0 && ctx.Err() == nil; {
-			for _, op := range d.takeAgeing() {
+			for _, op := range append(d.takeAgeing(), d.scheduled.TakeAgeing(d.Now(), d.config.Receipts)...) {
 				asking.Go(func() error { d.askAgain(ctx, op); return nil })
 			}
 			select {

@@ -104,7 +104,8 @@ func loseAnswers(t *testing.T, m *mute) (verdict *invariants.Verdict) {
 	must(t, err)
 	layout, err := w.Lay(1, 2)
 	must(t, err)
-	m.module, err = procedure.Compile(shop.Module, shop.Source)
+	layout.UsePlainShop()
+	m.module, err = procedure.Compile(shop.Module, shop.PlainSource)
 	must(t, err)
 	m.rand = rand.New(rand.NewPCG(*lostSeed, 0))
 	m.lost = map[object.OpID]bool{}
@@ -124,7 +125,7 @@ func loseAnswers(t *testing.T, m *mute) (verdict *invariants.Verdict) {
 		must(t, s.Audit(t.Context()))
 		records = s.records(t)
 	})
-	verdict, err = invariants.Audit(records, history.Options{})
+	verdict, err = invariants.Audit(shop.PlainSource, records, history.Options{})
 	must(t, err)
 	return verdict
 }

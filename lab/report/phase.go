@@ -105,7 +105,7 @@ func (c *classTally) add(s *Sample, second int) {
 		c.counts.Unanswered++
 	} else if s.Rejected {
 		c.rejected = append(c.rejected, wait)
-		if s.Class.Activity == workload.Buying || s.Class.Activity == workload.Holding {
+		if !s.Outlasted && (s.Class.Activity == workload.Buying || s.Class.Activity == workload.Holding) {
 			return
 		}
 	}

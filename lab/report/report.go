@@ -47,7 +47,7 @@ func Begin(l *workload.Layout, generators int) *Report {
 		Run: Run{
 			Workload: l.Name, Seed: l.Seed, Regions: l.Regions, Proxies: l.Proxies, Objects: l.Objects(),
 			Started: time.Now().UTC().Truncate(time.Second), Commit: Commit(), Args: os.Args[1:], Machine: ThisMachine(),
-			Shop: l.Shop(), Allotments: l.Allotments, Generators: generators, StageSeconds: map[string]Figure{},
+			Shop: l.Shop(), ShoppersTokens: l.Users, Allotments: l.Allotments, Generators: generators, StageSeconds: map[string]Figure{},
 		},
 	}
 }
@@ -113,7 +113,9 @@ type Run struct {
 	ProxyMachines      []Fleet   `json:"proxy_machines,omitempty"`
 	Generators         int       `json:"generators"`
 	ClockUncertaintyMs Figure    `json:"clock_uncertainty_ms"`
-	// Shop is "exact" or "allotted": which procedures the shoppers of sales used.
+	// ShoppersTokens is set if each shopper had her own.
+	ShoppersTokens bool `json:"shoppers_tokens"`
+	// Shop is "exact", "allotted" or "plain": which procedures the shoppers used.
 	Shop       string               `json:"shop"`
 	Allotments *workload.Allotments `json:"allotments,omitempty"`
 	// Simulated is set if no real proxy ran.

@@ -25,6 +25,7 @@ type Sample struct {
 	Throttled  uint8 // attempts answered with 429
 	Rejected   bool
 	Faulty     bool // the rejection was for an error in the procedure
+	Outlasted  bool // the rejection is of a checkout that waited until its hold had run out
 	Crowded    bool
 	HeldBack   bool // the generator delayed some attempt by a tenth of a second or more
 	AskedAgain bool // it took several operations, as when an allotment is dry

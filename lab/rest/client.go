@@ -6,7 +6,6 @@
 package rest
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -28,8 +27,8 @@ const answerWithin = 11 * time.Second
 
 // Client sends operations to any proxy of one cluster, named by its URL.
 type Client struct {
-	// Tokens, if set before the first attempt, has the tokens of those operations that shoppers may make themselves.
-	Tokens *Tokens
+	// Tokens, which is set before the first attempt, has the tokens of the operations that have a User.
+	Tokens Tokens
 	// Direct, if set before the first attempt, asks proxies to name holders.
 	Direct bool
 
@@ -74,7 +73,7 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	if op.Kind == workload.FollowUp {
 		write, parse = appendInquiry, parseOutcome
 	}
-	conn.request = write(conn.request[:0], p.host, cmp.Or(c.Tokens.of(op), c.token), &op.Operation)
+	conn.request = write(conn.request[:0], p.host, c.tokenOf(op), &op.Operation)
 	if c.Direct {
 		conn.request = addHeader(conn.request, "Fletch-Direct: 1\r\n")
 	}
@@ -84,6 +83,9 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	}
 	p.put(conn, response.ConnectionClose() || ctx.Err() != nil)
 	reply, err := parse(&op.Operation, response)
+	if err == nil {
+		err = op.Complete(&reply.Outcome)
+	}
 	if err != nil {
 		text := fmt.Sprintf("%s answered %s with %d %.300q: %v", url, op.Keys[0], response.StatusCode(), response.Body(), err)
 		c.garbled.CompareAndSwap(nil, &text)
@@ -92,6 +94,13 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	reply.Queued = queued
 	reply.Holder = string(response.Header.Peek("Fletch-Holder"))
 	return reply
+}
+
+func (c *Client) tokenOf(op *workload.Op) string {
+	if op.User == nil {
+		return c.token
+	}
+	return c.Tokens[op.User.Subject]
 }
 
 func failure(status object.Status, err error) load.Reply {

@@ -23,10 +23,17 @@ type answer struct {
 	Value    jsontext.Value                `json:"value"`
 	Result   jsontext.Value                `json:"result"`
 	Versions map[object.Key]object.Version `json:"versions"`
+	Objects  map[object.Key]state          `json:"objects"`
 	Outcome  string                        `json:"outcome"`
 	Detail   string                        `json:"detail"`
 	Error    bool                          `json:"error"`
 	client.CallContext
+}
+
+// state is an object, as a transaction saw it.
+type state struct {
+	Version object.Version `json:"version"`
+	Value   jsontext.Value `json:"value"`
 }
 
 // meanings has, for each status of the API, the outcome that must go with it.
@@ -63,7 +70,7 @@ func parseReply(op *object.Operation, response *fasthttp.Response) (reply load.R
 	}
 	reply.Status = meaning.status
 	reply.Detail = a.Detail
-	switch isRead := op.Writes == 0; {
+	switch isRead := op.Call == nil && op.Txn == nil && op.Writes == 0; {
 	case code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable:
 		reply.RetryAfter, err = retryAfter(response)
 	case reply.Status == object.IDReused:
@@ -75,6 +82,8 @@ func parseReply(op *object.Operation, response *fasthttp.Response) (reply load.R
 		if a.Key != op.Keys[0] {
 			err = errors.New("that is another key")
 		}
+	case op.Txn != nil && op.Writes == 0 && code == http.StatusOK:
+		reply.Got, err = gotOf(op, a.Objects)
 	case reply.Status.Ran():
 		reply.Result = a.Result
 		reply.Error = a.Error
@@ -82,6 +91,20 @@ func parseReply(op *object.Operation, response *fasthttp.Response) (reply load.R
 		err = errors.Join(err, addContext(&reply.Outcome, &a.CallContext))
 	}
 	return reply, err
+}
+
+func gotOf(op *object.Operation, objects map[object.Key]state) ([]object.Value, error) {
+	got := make([]object.Value, len(op.Txn.Get))
+	for i, position := range op.Txn.Get {
+		seen, given := objects[op.Keys[position]]
+		if !given {
+			return nil, fmt.Errorf("no state of %s", op.Keys[position])
+		}
+		if seen.Version != 0 {
+			got[i] = object.Value{Version: seen.Version, JSON: seen.Value}
+		}
+	}
+	return got, nil
 }
 
 func retryAfter(response *fasthttp.Response) (time.Duration, error) {

@@ -22,9 +22,11 @@ func appendRequest(b []byte, host, token string, op *object.Operation) []byte {
 		b = join(b, "GET /v1/objects/", string(op.Keys[0]))
 	}
 	b = join(b, " HTTP/1.1\r\nHost: ", host, "\r\nAuthorization: Bearer ", token, "\r\n")
+	if op.Writes > 0 {
+		b = join(b, "Idempotency-Key: ", op.ID.String(), "\r\n")
+	}
 	if body != nil {
-		b = join(b, "Idempotency-Key: ", op.ID.String(), "\r\nContent-Type: application/json\r\n",
-			"Content-Length: ", strconv.Itoa(len(body)), "\r\n")
+		b = join(b, "Content-Type: application/json\r\nContent-Length: ", strconv.Itoa(len(body)), "\r\n")
 	}
 	return append(join(b, "\r\n"), body...)
 }
@@ -57,14 +59,18 @@ func appendCall(b []byte, op *object.Operation) []byte {
 	return join(b, "}")
 }
 
-// appendTxn writes conditions on versions, puts and deletions: all that the
-// shoppers' transactions have.
+// appendTxn writes conditions on versions, gets, puts and deletions: all that the
+// lab's transactions have.
 func appendTxn(b []byte, op *object.Operation) []byte {
 	b = join(b, `{"if":{`)
 	for _, c := range op.Txn.If {
 		b = strconv.AppendUint(join(appendKey(b, op.Keys[c.Key]), ":"), uint64(c.Version), 10)
 	}
-	b = join(b, `},"put":{`)
+	b = join(b, `},"get":[`)
+	for _, position := range op.Txn.Get {
+		b = appendKey(b, op.Keys[position])
+	}
+	b = join(b, `],"put":{`)
 	for _, put := range op.Txn.Put {
 		if len(put.Value) > 0 {
 			b = append(join(appendKey(b, op.Keys[put.Key]), ":"), put.Value...)

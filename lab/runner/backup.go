@@ -37,9 +37,10 @@ type Backup struct {
 
 // takenBackup is a run's backup, from the play until the check.
 type takenBackup struct {
-	dir    string
-	cut    history.Cut // by the runner's clock; it has its values once it has been opened
-	report *report.Backup
+	dir     string
+	cut     history.Cut        // by the runner's clock; it has its values once it has been opened
+	pending []*object.FollowUp // likewise
+	report  *report.Backup
 }
 
 func (b *takenBackup) files() string { return filepath.Join(b.dir, "backup") }
@@ -104,6 +105,7 @@ func (c *runner) openBackup(ctx context.Context) error {
 	if err == nil {
 		b.cut.Values = make(map[object.Key]object.Value, source.Objects)
 		err = source.Each(ctx, func(o *jsonl.Object) error {
+			b.pending = append(b.pending, o.FollowUps...)
 			if len(o.Value) > 0 {
 				b.cut.Values[o.Key] = object.Value{Version: o.Version, JSON: o.Value}
 			}
@@ -114,7 +116,7 @@ func (c *runner) openBackup(ctx context.Context) error {
 		c.backup = nil
 		return fmt.Errorf("the backup cannot be read: %w", err)
 	}
-	if c.Layout.Shop() == workload.Exact {
+	if c.Layout.Shop() != workload.Allotted {
 		violations := invariants.Balance(b.cut.Values)
 		b.report.Balanced = len(violations) == 0
 		c.failBackup(violations)
@@ -159,7 +161,11 @@ func (c *runner) restore(ctx context.Context, b *takenBackup, source *backup.Sou
 		return err
 	}
 	b.report.RestoredInto, b.report.RestoreSeconds = len(urls), report.Figure(time.Since(began).Seconds())
-	return compare(ctx, admin, urls, b.cut.Values)
+	expected, err := afterExpiries(c.Layout.ShopSource(), b.cut.Values, b.pending)
+	if err := errors.Join(err, awaitExpiries(ctx, admin)); err != nil {
+		return err
+	}
+	return compare(ctx, admin, urls, expected)
 }
 
 // compare lists a whole cluster, a range of keys at each proxy.

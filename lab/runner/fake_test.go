@@ -69,10 +69,10 @@ type fake struct {
 }
 
 func startFake(t *testing.T, layout *workload.Layout, bundle *dev.Bundle) *fake {
-	module, err := procedure.Compile(shop.Module, shop.Source)
+	module, err := procedure.Compile(shop.Module, shop.PlainSource)
 	must(t, err)
 	f := &fake{module: module, values: map[object.Key]object.Value{}, receipts: map[object.OpID]object.Outcome{}}
-	f.atlas = &atlas.Atlas{Version: 1, Tokens: bundle.Tokens, Modules: []atlas.Module{{Name: shop.Module, Version: 1, Source: shop.Source}}}
+	f.atlas = &atlas.Atlas{Version: 1, Tokens: bundle.Tokens, Modules: []atlas.Module{{Name: shop.Module, Version: 1, Source: shop.PlainSource}}}
 	for region := range layout.Regions {
 		name := workload.RegionName(region)
 		f.atlas.Regions = append(f.atlas.Regions, atlas.Region{Name: name})
@@ -104,7 +104,7 @@ func (f *fake) ConfirmDisk() []object.ShelfID                       { return nil
 func (f *fake) Submit(op *object.Operation, _ time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if outcome, repeated := f.receipts[op.ID]; repeated {
+	if outcome, repeated := f.receipts[op.ID]; repeated && op.Writes > 0 {
 		return node.Answer{Outcome: outcome}
 	}
 	var values []object.Value

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,9 +34,12 @@ import (
 type Config struct {
 	Layout *workload.Layout
 	agent.Access
+	// OtherProgram says that the proxies may be of another commit than the lab. Their program then
+	// creates the cluster, and of Bundle only the settings count.
+	OtherProgram bool
 	// NoDelays leaves the world's delays to the network.
 	NoDelays bool
-	// Issuer, if set, signs a JWT for each cart, which its shopper then uses wherever the shop allows.
+	// Issuer signs the shoppers' JWTs, if the layout has Users. If it is nil they get one for ES256.
 	Issuer   *issuer.Key
 	Machines []*fleet.Machine
 	// Generators are each dealt some proxies' shoppers, or with GeneratorPerRegion one
@@ -66,6 +70,7 @@ type runner struct {
 	faults     *fault.Player
 	generators []*generator
 	backup     *takenBackup // nil unless there is one to check
+	baseline   bool         // see agent.Created
 	// abort ends the run early. It is nil once the first phase has begun.
 	abort context.CancelCauseFunc
 	costs [][]report.Cost // by phase
@@ -168,6 +173,9 @@ func (c *runner) setUp(ctx context.Context) (err error) {
 func (c *runner) start(ctx context.Context) error {
 	defer c.timed("start")()
 	c.display.say("starting %d proxies in %d regions", c.fleet.Size(), c.Layout.Regions)
+	if err := c.create(ctx); err != nil {
+		return err
+	}
 	if err := c.fleet.Start(ctx, c.WaitLimit); err != nil {
 		return err
 	}
@@ -181,9 +189,28 @@ func (c *runner) start(ctx context.Context) error {
 		return err
 	}
 	for name, source := range c.Layout.Modules() {
+		if c.baseline {
+			source = forBaseline(source)
+		}
 		if err := c.fleet.Deploy(ctx, name, source); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (c *runner) create(ctx context.Context) error {
+	if !c.OtherProgram {
+		return nil
+	}
+	created, err := c.fleet.Create(ctx, c.WaitLimit)
+	if err != nil {
+		return err
+	}
+	c.Bundle = created.Bundle
+	c.baseline = created.Baseline
+	if c.baseline && (c.Layout.Shop() != workload.Plain || c.Layout.Users) {
+		return errors.New("this program has neither time nor users: it needs --shop plain")
 	}
 	return nil
 }
@@ -239,8 +266,13 @@ func (c *runner) prepare(ctx context.Context) error {
 // trustIssuer registers the shoppers' issuer, and returns its key, if there is one. Its limits are
 // counted like any, but are out of reach, since an overloaded sale shares few carts.
 func (c *runner) trustIssuer(ctx context.Context) (key []byte, err error) {
-	if c.Issuer == nil {
+	if !c.Layout.Users {
 		return nil, nil
+	}
+	if c.Issuer == nil {
+		if c.Issuer, err = issuer.NewKey("ES256"); err != nil {
+			return nil, err
+		}
 	}
 	spec := client.IssuerSpec{Issuer: issuer.ID, Audiences: []string{issuer.Audience}, JWKS: issuer.Publish(c.Issuer), Rate: 10_000, Connections: 10_000}
 	if err := c.fleet.Trust(ctx, spec); err != nil {

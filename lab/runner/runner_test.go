@@ -46,6 +46,7 @@ func newTrial(t *testing.T, seconds float64, faults string) *trial {
 	must(t, err)
 	layout, err := w.Lay(3, 3)
 	must(t, err)
+	layout.UsePlainShop()
 	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	must(t, err)
 	tr := &trial{Config: Config{Layout: layout, Access: agent.Access{Bundle: *bundle}, WaitLimit: time.Minute}, dir: t.TempDir()}

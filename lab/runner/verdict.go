@@ -128,7 +128,7 @@ func (c *runner) check() error {
 	// cheap, and they nearly halve its memory.
 	defer debug.SetGCPercent(debug.SetGCPercent(20))
 	uncertainty := c.uncertainty()
-	options, err := invariants.Options(history.Options{Uncertainty: uncertainty})
+	options, err := invariants.Options(c.Layout.ShopSource(), history.Options{Uncertainty: uncertainty})
 	if err != nil {
 		return err
 	}

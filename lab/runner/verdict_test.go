@@ -34,6 +34,7 @@ func BenchmarkVerdict(b *testing.B) {
 	w.Phases[0].Seconds = *peakSeconds
 	layout, err := w.Lay(40, 10)
 	must(b, err)
+	layout.UsePlainShop()
 	files := writeHistories(b, layout, cmp.Or(*peakDir, b.TempDir()), generators)
 
 	config := Config{Layout: layout}

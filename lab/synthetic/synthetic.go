@@ -63,7 +63,7 @@ type player struct {
 // Play loads the objects, plays the workload without its faults, and reads every
 // object. Its only error is a shop that does not compile.
 func Play(config Config) error {
-	module, err := procedure.Compile(shop.Module, shop.Source)
+	module, err := procedure.Compile(shop.Module, shop.PlainSource)
 	if err != nil {
 		return err
 	}

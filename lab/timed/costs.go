@@ -31,6 +31,8 @@ const (
 	packetInCost    = 15 * us
 	eventCost       = 16 * us // to write to a watcher
 	httpCost        = 55 * us
+	tokenCost       = 1500 * time.Nanosecond // to know a user's token again, and apply the rules
+	signatureCost   = 105 * us               // to check one of ES256; both are from journal/callers.md
 	syncCost        = 60 * us
 	networkByteCost = 2 * time.Nanosecond // at each end
 	decodeByteCost  = 4 * time.Nanosecond

@@ -22,10 +22,11 @@ type door struct {
 	doorway api.Doorway[*attempt]
 	// admitted were let in, and wait for the shell to have time for them.
 	admitted []*attempt
-	askedAt  time.Duration       // when the next poll was asked for, or 0
-	rang     bool                // its alarm has been read since
-	diverts  bool                // see node.Output
-	modules  map[string]compiled // by name
+	askedAt  time.Duration          // when the next poll was asked for, or 0
+	rang     bool                   // its alarm has been read since
+	diverts  bool                   // see node.Output
+	modules  map[string]compiled    // by name
+	known    map[object.Caller]bool // the users whose tokens it has checked
 }
 
 type compiled struct {
@@ -35,7 +36,7 @@ type compiled struct {
 
 // knock lets a request in, has it wait for its turn, or refuses it.
 func (d *door) knock(a *attempt) {
-	p, claim := d.process, d.claimOf(a.flight.op)
+	p, claim := d.process, d.claimOf(a.flight)
 	now := p.region.now
 	switch {
 	case d.diverts:
@@ -51,8 +52,9 @@ func (d *door) knock(a *attempt) {
 	p.nudge()
 }
 
-func (d *door) claimOf(op *workload.Op) admission.Claim {
-	claim := admission.Claim{Priority: object.Low, Caller: op.Caller, User: op.User != nil, Cost: admission.ReadCost}
+func (d *door) claimOf(f *flight) admission.Claim {
+	op := f.op
+	claim := admission.Claim{Priority: object.Low, Caller: f.request.Caller, User: op.User != nil, Cost: admission.ReadCost}
 	if op.IsRead() || op.Kind == workload.FollowUp {
 		return claim
 	}
@@ -120,6 +122,7 @@ func (d *door) tell(a *attempt, v api.Verdict) {
 func (d *door) start(a *attempt) {
 	p := d.process
 	p.processor.inShell(inRequests, httpCost)
+	d.identify(a.flight.request)
 	if len(p.requests) < maxRequests {
 		p.requests = append(p.requests, a)
 	} else {
@@ -130,5 +133,6 @@ func (d *door) start(a *attempt) {
 // refuse takes as long as any other exchange.
 func (d *door) refuse(a *attempt, refusal node.Answer) {
 	d.process.processor.inShell(inRequests, httpCost)
+	d.identify(a.flight.request)
 	d.process.answer(a, refusal)
 }

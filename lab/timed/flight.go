@@ -24,9 +24,10 @@ const (
 // flight is one operation, from when it is due until its last attempt is over.
 type flight struct {
 	*shoppers
-	op    *workload.Op
-	due   time.Duration
-	ended func(*flight, object.Status) // called once, when the shopper stops waiting
+	op      *workload.Op
+	request *object.Operation // what the API makes of op
+	due     time.Duration
+	ended   func(*flight, object.Status) // called once, when the shopper stops waiting
 
 	record history.Record
 	target *member // of the newest attempt
@@ -63,7 +64,8 @@ func (s *shoppers) fly(op *workload.Op, due time.Duration, trace *trace, ended f
 	if !f.unsure && !op.IsRead() {
 		op.ID = object.NewOpID(wall(now), s.region.rand.Uint64(), s.region.rand.Uint64())
 	}
-	f.record = history.Begin(&op.Operation, now)
+	f.record = history.Begin(op.Running(), now)
+	f.request = admit(op)
 	s.flying++
 	f.target = s.routes.usual(op)
 	f.try()

@@ -10,6 +10,16 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
+// askInTime asks about the calls whose receipts would not last until the end of a long play.
+func (c *cluster) askInTime() (again bool) {
+	for _, r := range c.regions {
+		if calls := r.shoppers.scheduled.TakeAgeing(c.now, c.config.Settings.Receipts); len(calls) > 0 {
+			r.shoppers.sendAll(slices.Values(calls), 512, false)
+		}
+	}
+	return c.now < c.playAt+c.layout.Length()
+}
+
 // followUp learns the outcome of every call that has been scheduled, and of those that they schedule in turn.
 func (c *cluster) followUp(ctx context.Context) error {
 	for deadline := c.now + followups.Patience; ; {
@@ -17,7 +27,7 @@ func (c *cluster) followUp(ctx context.Context) error {
 		for i, r := range c.regions {
 			calls[i] = r.shoppers.scheduled.Take()
 			if n := len(calls[i]); n > 0 {
-				latest = max(latest, calls[i][n-1].Earliest)
+				latest = max(latest, calls[i][n-1].Due)
 			}
 		}
 		if !slices.ContainsFunc(calls, func(ops []*workload.Op) bool { return len(ops) > 0 }) {

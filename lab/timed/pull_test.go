@@ -30,6 +30,7 @@ func TestUnderPullWaitsReturnToNormalAfterARush(t *testing.T) {
 	if config.Layout, err = w.Lay(10, 4); err != nil {
 		t.Fatal(err)
 	}
+	config.Layout.UsePlainShop()
 	r, err := Run(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)

@@ -276,6 +276,7 @@ func (c *cluster) play(ctx context.Context) error {
 		r.shoppers.play()
 	}
 	c.planFaults()
+	c.every(10*time.Second, c.askInTime)
 	for phase := range len(c.layout.Phases) + 1 {
 		c.after(c.playAt+c.layout.Start(phase)-c.now, c.readCosts)
 	}
@@ -309,7 +310,7 @@ func (c *cluster) readCosts() {
 		u := &n.usage
 		cost := report.Cost{
 			Proxy: n.name, CPU: u.cpu(), WANBytes: float64(u.wanBytes),
-			Moves: float64(u.moves), Visits: float64(u.visits), Migrations: float64(u.migrations), Elections: float64(u.elections), Handovers: float64(u.handovers),
+			JWTChecks: float64(u.signatures), Moves: float64(u.moves), Visits: float64(u.visits), Migrations: float64(u.migrations), Elections: float64(u.elections), Handovers: float64(u.handovers),
 		}
 		if n.process != nil {
 			cost.PeakRSS = int64(n.process.stats.Memory)
@@ -384,7 +385,9 @@ func (c *cluster) resolve(ctx context.Context) error {
 }
 
 func (c *cluster) audit(ctx context.Context) error {
-	return c.atEveryProxy(ctx, 32, func(s *shoppers, proxy int) iter.Seq[*workload.Op] { return s.model.Inventory(s.region.index, proxy) })
+	return c.atEveryProxy(ctx, 32, func(s *shoppers, proxy int) iter.Seq[*workload.Op] {
+		return s.model.InventoryInBatches(s.region.index, proxy)
+	})
 }
 
 func (c *cluster) check(context.Context) error {
@@ -398,7 +401,7 @@ func (c *cluster) check(context.Context) error {
 		all = append(all, r.shoppers.records...)
 		r.shoppers.records = nil
 	}
-	options, err := invariants.Options(history.Options{})
+	options, err := invariants.Options(c.layout.ShopSource(), history.Options{})
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/followups"
+	"github.com/halden-market/fletch/lab/load"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/watchers"
 	"github.com/halden-market/fletch/lab/workload"
@@ -134,6 +135,7 @@ func (f *flight) sample(status object.Status) report.Sample {
 	if status.Ran() {
 		sample.Wait = report.MicrosOf(now - f.due)
 		sample.Rejected = status != object.Succeeded
+		sample.Outlasted = sample.Rejected && op.Outlasted(now-start)
 		sample.Faulty = f.record.Outcome.Error
 	}
 	return sample
@@ -183,10 +185,9 @@ func (s *shoppers) land(op *workload.Op, record *history.Record) {
 		s.unknown = append(s.unknown, op)
 	}
 	s.scheduled.Enter(op, record)
-	if op.Kind != workload.Audit {
-		record.Shrink()
+	for r := range load.Kept(op, record) {
+		s.records.add(*r)
 	}
-	s.records.add(*record)
 }
 
 // stragglerTime is how long after its last attempt a write may still take effect.

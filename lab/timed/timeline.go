@@ -25,7 +25,7 @@ type usage struct {
 
 	wanBytes, snapshotBytes, dropped                               int
 	moves, visits, migrations, runs, resends, elections, handovers int
-	speculated, misguessed                                         int
+	speculated, misguessed, signatures                             int
 
 	// These two are of the current second. A wait is a packet's, for a round.
 	longestRound, longestWait time.Duration

@@ -26,29 +26,6 @@ type Allotments struct {
 	allot.Terms
 }
 
-// The shops that the shoppers of a sale may use.
-const (
-	Exact    = "exact"
-	Allotted = "allotted"
-)
-
-// Shop is the one that they do use.
-func (l *Layout) Shop() string {
-	if l.Allotments == nil {
-		return Exact
-	}
-	return Allotted
-}
-
-// Modules has the source of each module that the shoppers call, by its name.
-func (l *Layout) Modules() iter.Seq2[string, string] {
-	return func(yield func(string, string) bool) {
-		if yield(shop.Module, shop.Source) && l.Allotments != nil {
-			yield(allot.Module, allot.Source)
-		}
-	}
-}
-
 // SaleEvents lists the events that have a sale in some phase.
 func (l *Layout) SaleEvents() (events []int) {
 	for _, p := range l.Phases {
@@ -171,6 +148,9 @@ func (op *Op) divert(region string) {
 	}
 	if exact.Call != nil {
 		op.Call = &object.Call{Module: allot.Module, Function: exact.Call.Function, Args: exact.Call.Args}
+	}
+	if op.Kind.activity() == Holding && op.holdFor > 0 {
+		op.Call.Function = shop.Reserve // the library's hold lasts for ever
 	}
 	op.exact = &exact
 }

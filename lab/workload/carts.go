@@ -104,6 +104,13 @@ type claim struct {
 type hold struct {
 	claim
 	since time.Duration
+	lasts time.Duration // 0 for ever
+}
+
+// forgotten reports whether its shopper will no longer come back for it. Where there are more holds than
+// checkouts, the oldest would otherwise always be about to expire, and every checkout would race its timer.
+func (h hold) forgotten(now time.Duration) bool {
+	return h.lasts > 0 && now-h.since > max(h.lasts/4, 2*thinking)
 }
 
 // queue is first in, first out.

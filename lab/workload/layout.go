@@ -29,6 +29,10 @@ type Layout struct {
 	// that is not the contract's traffic. Turn it on to measure services. client.Config.Direct
 	// has the gain, from journal/fewer-packets.md.
 	Direct bool
+	// Plain makes it the shop without time, shop.PlainSource.
+	Plain bool
+	// Users gives each cart's shopper a token of her own, for all that the shop allows her.
+	Users bool
 	// Allotments is nil if the shoppers of sales use the exact shop, as all others do.
 	Allotments *Allotments
 }
@@ -38,13 +42,13 @@ var places = world.Regions()
 // RegionName names a region by its position in the world.
 func RegionName(region int) string { return places[region].Name }
 
-// Lay fits a workload to a fleet. However far it was scaled down, every region
+// Lay fits a workload to a fleet, for the exact shop. However far it was scaled down, every region
 // gets an event and every proxy a cart.
 func (w *Workload) Lay(regions, proxies int) (*Layout, error) {
 	if regions < 1 || regions > len(places) || proxies < 1 {
 		return nil, fmt.Errorf("a fleet has 1 to %d regions, each of at least one proxy", len(places))
 	}
-	l := &Layout{Workload: *w, Regions: regions, Proxies: proxies}
+	l := &Layout{Workload: *w, Regions: regions, Proxies: proxies, Users: true}
 	l.Events = max(w.Events, regions)
 	l.Carts = max(w.Carts, regions*proxies)
 	for i, p := range w.Phases {
@@ -75,8 +79,11 @@ func (l *Layout) blockKey(event, block int) string {
 }
 
 func (l *Layout) cartKey(region int, cart int32) string {
-	return shop.CartKey(int(cart)*l.Regions+region, RegionName(region))
+	return shop.CartKey(l.cartNumber(region, cart), RegionName(region))
 }
+
+// cartNumber is that in a cart's key, given its position in its region.
+func (l *Layout) cartNumber(region int, cart int32) int { return int(cart)*l.Regions + region }
 
 // CartsAt yields the numbers of the carts that are loaded for a proxy's shoppers.
 func (l *Layout) CartsAt(region, proxy int) iter.Seq[int] {

@@ -118,13 +118,17 @@ type Op struct {
 	Crowded bool
 	// Earliest, once it is set, is a time of the history's clock before which it cannot have run.
 	Earliest time.Duration
-	// Allowance is that of a FollowUp.
+	// Due is a time of that clock by which a FollowUp has fallen due, and Allowance is its allowance.
+	Due       time.Duration
 	Allowance uint16
 
 	cart      int32 // its position in the region, or noCart
 	claim     claim // what it holds, or goes on with
 	continues bool
-	queue     *queue[hold] // where its hold waits
+	queue     *queue[hold]  // where its hold waits
+	holdFor   time.Duration // how long its hold lasts; 0 for ever
+	heldSince time.Duration // when the hold that it continues was granted
+	lends     bool          // its event has allotments
 
 	exact  *object.Operation // what to ask of the exact shop if this, at an allotment, is in vain
 	paused time.Duration     // before it was asked, after "try again"
@@ -133,15 +137,20 @@ type Op struct {
 const noCart = -1
 
 // Scheduled describes a call that the operation has scheduled.
-func (op *Op) Scheduled(f *object.FollowUp, earliest time.Duration) *Op {
+func (op *Op) Scheduled(f *object.FollowUp, earliest, due time.Duration) *Op {
 	return &Op{
 		Operation: *f.Operation(), Kind: FollowUp, Class: Class{Regional, Other}, Region: op.Region, Proxy: op.Proxy,
-		Earliest: earliest, Allowance: f.Allowance, cart: noCart,
+		Earliest: earliest, Due: due, Allowance: f.Allowance, cart: noCart,
 	}
 }
 
-// IsRead tells a read of one object from a transaction or a call.
+// IsRead reports whether it only reads: one object, or in an Audit several.
 func (op *Op) IsRead() bool { return op.Writes == 0 && op.Kind != FollowUp }
+
+// Outlasted reports whether it is a checkout whose hold ran out before an answer that came at a time of the play.
+func (op *Op) Outlasted(at time.Duration) bool {
+	return op.Kind == Checkout && op.holdFor > 0 && at >= op.heldSince+op.holdFor-thinking
+}
 
 // Cart is a number that is the same for all of one shopper's operations, or -1.
 func (op *Op) Cart() int { return int(op.cart) }

@@ -29,14 +29,20 @@ type town struct {
 	// allotments names the region whose allotments its shoppers use.
 	allotments string
 
-	mu    sync.Mutex
-	rand  *rand.Rand
-	carts *carts
+	mu   sync.Mutex
+	rand *rand.Rand
+	// browsers draws who reads an event. It is apart from rand, so that a seed has the same operations with any token.
+	browsers *rand.Rand
+	carts    *carts
 	// held has the holds that wait for a checkout or a release, oldest first.
 	held map[till]*queue[hold]
 	// waiting has those same holds. A shared cart may hold seats of one block twice,
 	// but one checkout buys them all.
 	waiting map[claim]bool
+	// expiring has the holds that nobody will come back for. Their carts are fresh again once they have expired.
+	expiring queue[hold]
+	// lending has the events with allotments.
+	lending []int
 	// visitors are the carts made by OpenCart that still exist. They are numbered
 	// from len(carts.uses) up to nextVisitor, leaving out the carts of other shares' proxies.
 	visitors    queue[int32]
@@ -62,6 +68,10 @@ func (l *Layout) ShoppersOf(share Share) *Shoppers {
 			carts: newCarts(l.share(l.Carts, region), l.Proxies),
 		}
 		t.rand = rand.New(rand.NewPCG(l.Seed, 2<<32|t.stream()))
+		t.browsers = rand.New(rand.NewPCG(l.Seed, 6<<32|t.stream()))
+		if l.Allotments != nil {
+			t.lending = l.SaleEvents()
+		}
 		t.allotments = RegionName(l.allotmentRegion(region))
 		t.nextVisitor = int32(len(t.carts.uses))
 		for home := range l.Regions {
@@ -103,6 +113,7 @@ func (s *Shoppers) Ask(a Arrival) *Op {
 	t := a.source.town
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.freeExpired(a.Due)
 	return visit{t, a.source, &Op{Region: t.region, cart: noCart}, a.Due}.draw()
 }
 
@@ -119,6 +130,8 @@ func (s *Shoppers) Done(op *Op, status object.Status, now time.Duration) {
 	case op.Kind == OpenCart && status == object.Succeeded, op.Kind == AbandonCart && status.Refused():
 		t.visitors.push(op.cart)
 	case op.Kind == OpenCart, op.Kind == AbandonCart:
+	case op.Kind == AbandonHold && status == object.Succeeded && op.holdFor > 0:
+		t.expiring.push(hold{op.claim, now, op.holdFor})
 	case op.Kind == AbandonHold && status == object.Succeeded: // its shopper never returns
 	case op.Kind == HoldSeats && status == object.Succeeded, op.continues && status.Refused():
 		t.keep(op, now)
@@ -135,7 +148,41 @@ func (t *town) keep(op *Op, now time.Duration) {
 		return
 	}
 	t.waiting[op.claim] = true
-	op.queue.push(hold{op.claim, now})
+	if op.continues && op.holdFor > 0 {
+		now = op.heldSince
+	}
+	op.queue.push(hold{op.claim, now, op.holdFor})
+}
+
+func (t *town) freeExpired(now time.Duration) {
+	for len(t.expiring) > 0 && now > t.expiring[0].since+t.expiring[0].lasts+thinking {
+		t.carts.release(t.expiring.pop().cart)
+	}
+}
+
+// InventoryInBatches is Inventory as transactions, each of which reads as many keys as it may.
+func (s *Shoppers) InventoryInBatches(region, proxy int) iter.Seq[*Op] {
+	return func(yield func(*Op) bool) {
+		var batch *Op
+		for read := range s.Inventory(region, proxy) {
+			if batch == nil {
+				batch = read
+				batch.Txn = &object.Txn{}
+			} else {
+				batch.Keys = append(batch.Keys, read.Keys[0])
+			}
+			batch.Txn.Get = append(batch.Txn.Get, uint8(len(batch.Keys)-1))
+			if len(batch.Keys) == object.MaxKeys {
+				if !yield(batch) {
+					return
+				}
+				batch = nil
+			}
+		}
+		if batch != nil {
+			yield(batch)
+		}
+	}
 }
 
 // Inventory yields a read of every object of a region that starts at a proxy or

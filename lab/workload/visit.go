@@ -1,8 +1,10 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/halden-market/fletch/examples/shop"
@@ -37,6 +39,7 @@ func (v visit) draw() *Op {
 			op.divert(v.allotments)
 		}
 	}
+	v.logIn()
 	op.Usual = op.Proxy
 	if v.chance(v.from.Roam) {
 		op.Proxy = other(v.rand, v.Proxies, op.Proxy)
@@ -48,6 +51,21 @@ func (v visit) draw() *Op {
 		op.Duplicate = v.chance(v.from.Duplicate)
 	}
 	return op
+}
+
+// logIn makes the operation its shopper's own, if the shop allows her that. One on an event with
+// allotments stays the service's, since the check needs to be told of the library's follow-ups.
+func (v visit) logIn() {
+	op := v.op
+	boxOffice := op.Txn != nil || op.Call != nil && slices.Contains([]string{shop.Reprice, shop.Basket, shop.Reserve}, op.Call.Function)
+	if !v.Users || boxOffice || op.lends {
+		return
+	}
+	cart := op.cart
+	if cart == noCart {
+		cart = v.carts.peek(v.browsers, op.Proxy)
+	}
+	op.User = &object.User{Subject: strconv.Itoa(v.cartNumber(v.region, cart))}
 }
 
 func (v visit) fill() {
@@ -63,16 +81,26 @@ func (v visit) fill() {
 		v.call(shop.EditCart, fmt.Appendf(nil, `{"note":"gate-%d"}`, v.rand.IntN(1000)), v.anyCart())
 	case Reprice:
 		v.call(shop.Reprice, v.prices(), v.pricesKey(v.about(v.event())))
-	case HoldSeats:
-		v.callOnBlock(shop.Hold, v.seats())
-	case AbandonHold:
-		v.callOnBlock(shop.Reserve, fmt.Appendf(nil, `{"seats":%d,"seconds":%g}`, 1+v.rand.IntN(len(seatArgs)), v.from.HoldFor))
+	case HoldSeats, AbandonHold:
+		v.hold()
 	case ReleaseSeats:
 		v.release()
 	case Checkout:
 		v.checkout()
 	default:
 		v.passBy()
+	}
+}
+
+func (v visit) hold() {
+	switch {
+	case v.Plain && v.op.Kind == HoldSeats:
+		v.callOnBlock(shop.Hold, v.seats())
+	case v.Plain:
+		v.callOnBlock(shop.Reserve, v.seatsFor(v.from.HoldFor))
+	default:
+		v.op.holdFor = cmp.Or(seconds(v.from.HoldFor), shop.HoldTime)
+		v.callOnBlock(shop.Hold, v.seatsFor(v.op.holdFor.Seconds()))
 	}
 }
 
@@ -149,6 +177,10 @@ func (v visit) call(function string, args []byte, written ...string) {
 // resume goes on with the oldest hold, if its shopper has had time to think.
 func (v visit) resume() bool {
 	holds := v.holds()
+	for len(*holds) > 0 && (*holds)[0].forgotten(v.now) {
+		delete(v.waiting, (*holds)[0].claim)
+		v.expiring.push(holds.pop())
+	}
 	if len(*holds) == 0 || v.now-(*holds)[0].since < thinking {
 		return false
 	}
@@ -157,6 +189,7 @@ func (v visit) resume() bool {
 	v.op.claim = h.claim
 	v.op.queue = holds
 	v.op.continues = true
+	v.op.heldSince, v.op.holdFor = h.since, h.lasts
 	v.op.cart, v.op.Proxy = h.cart, v.carts.proxyOf(h.cart)
 	v.about(h.event)
 	return true
@@ -185,6 +218,7 @@ func (v visit) freshCart() string {
 
 // about notes that the operation concerns an event. Of two, the farther counts.
 func (v visit) about(event int) int {
+	v.op.lends = v.op.lends || slices.Contains(v.lending, event)
 	if home := v.Home(event); home != v.region {
 		v.op.Class.Scope = Remote
 		v.op.Floor = max(v.op.Floor, v.floors[home])
@@ -249,6 +283,10 @@ func (v visit) someBlocks() []int {
 var seatArgs = [...][]byte{[]byte(`{"seats":1}`), []byte(`{"seats":2}`), []byte(`{"seats":3}`), []byte(`{"seats":4}`)}
 
 func (v visit) seats() []byte { return seatArgs[v.rand.IntN(len(seatArgs))] }
+
+func (v visit) seatsFor(seconds float64) []byte {
+	return fmt.Appendf(nil, `{"seats":%d,"seconds":%g}`, 1+v.rand.IntN(len(seatArgs)), seconds)
+}
 
 func (v visit) prices() []byte {
 	tiers, percent := shop.FacePrices(), 80+v.rand.Int64N(70)

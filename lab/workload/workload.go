@@ -12,6 +12,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/halden-market/fletch/examples/shop"
 )
 
 // Workload is the contents of a workload file.
@@ -105,8 +107,8 @@ func (p *Phase) check() error {
 		return errors.New("rates and skews cannot be negative")
 	case min(p.CrossEvent, p.Remote, p.Roam, p.Duplicate) < 0 || max(p.CrossEvent, p.Remote, p.Roam, p.Duplicate) > 1:
 		return errors.New("cross_event, remote, roam and duplicate are shares, from 0 to 1")
-	case p.HoldFor < 0:
-		return errors.New("hold_for cannot be negative")
+	case p.HoldFor < 0 || p.HoldFor > shop.MaxHoldTime.Seconds():
+		return fmt.Errorf("hold_for is from 0 to %g seconds", shop.MaxHoldTime.Seconds())
 	case len(p.CheckoutBlocks) > 2 || least < 1 || most < least || most > MaxCheckoutBlocks:
 		return fmt.Errorf("checkout_blocks is [least, most], from 1 to %d", MaxCheckoutBlocks)
 	case max(p.Rate, p.finalRate()) > 0 && !p.Mix.usable():

@@ -21,6 +21,7 @@ func lay(t *testing.T, name string, a Adjustment, regions, proxies int) *Layout 
 	if err != nil {
 		t.Fatal(err)
 	}
+	l.UsePlainShop()
 	return l
 }
 
@@ -172,6 +173,7 @@ func TestDemandAddsUpTheSalesOfOnePhaseOnly(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	l.UsePlainShop()
 	if _, sales := l.Demand(0); !slices.Equal(sales, []float64{100, 100}) {
 		t.Errorf("two sales of 100 a second on two proxies make %v", sales)
 	}

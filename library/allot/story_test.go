@@ -20,7 +20,7 @@ type stage struct{ *story.Stage }
 func play(t *testing.T, seats int, tell func(s stage)) {
 	story.Run(t, func(base *story.Stage) {
 		s := stage{base}
-		s.Deploy("osaka-1", shop.Module, shop.Source)
+		s.Deploy("osaka-1", shop.Module, shop.PlainSource)
 		s.Deploy("osaka-1", allot.Module, allot.Source)
 		s.Succeeded(s.Do("osaka-2", s.Write(map[object.Key]string{
 			object.Key(block(0)): string(shop.NewBlock(0, 0, seats)), object.Key(counter): string(shop.NewCounter(0)), object.Key(prices): string(shop.NewPrices(0)),

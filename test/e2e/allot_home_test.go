@@ -16,7 +16,7 @@ func TestAShopperCanBuyFromABlockWhoseKeyHasNoRegion(t *testing.T) {
 	t.Parallel()
 	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
 	office, admin := c.at("osaka-1"), c.terminal("osaka-1", c.Token)
-	_, err := office.Deploy(within(t), shop.Module, shop.Source)
+	_, err := office.Deploy(within(t), shop.Module, shop.PlainSource)
 	check(t, err)
 	admin.types("deploy --library allot", 0, "")
 	key, err := issuer.NewKey("ES256")

@@ -22,7 +22,7 @@ func TestABoxOfficeOpensAllotmentsAndBuyersEmptyThem(t *testing.T) {
 	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
 	office, ctx := c.at("osaka-1"), within(t)
 	block, counter, prices := shop.BlockKey(7, 0, "osaka"), shop.CounterKey(7, "osaka"), shop.PricesKey(7, "osaka")
-	_, err := office.Deploy(ctx, shop.Module, shop.Source)
+	_, err := office.Deploy(ctx, shop.Module, shop.PlainSource)
 	check(t, err)
 	create := func(key string, value json.RawMessage) {
 		_, err := office.Put(ctx, key, value)
@@ -77,7 +77,7 @@ func TestABuyerGetsASeatOfTheBlockThatSheNames(t *testing.T) {
 	t.Parallel()
 	c := startSmall(t, 3, 1)
 	office, admin := c.at("osaka-1"), c.terminal("osaka-1", c.Token)
-	_, err := office.Deploy(within(t), shop.Module, shop.Source)
+	_, err := office.Deploy(within(t), shop.Module, shop.PlainSource)
 	check(t, err)
 	for _, show := range []struct {
 		event int

@@ -27,7 +27,7 @@ func TestARepeatedPurchaseThatTookEffectIsNeverCalledRejected(t *testing.T) {
 	c := start(t, dev.Options{Regions: 3, Proxies: 1, FirstPort: firstTestPort()}) // with delays, so that seats take a while to return
 	office := c.at("osaka-1")
 	block, counter, prices, cart := shop.BlockKey(7, 0, "osaka"), shop.CounterKey(7, "osaka"), shop.PricesKey(7, "osaka"), shop.CartKey(1, "osaka")
-	_, err := office.Deploy(within(t), shop.Module, shop.Source)
+	_, err := office.Deploy(within(t), shop.Module, shop.PlainSource)
 	check(t, err)
 	for key, value := range map[string]json.RawMessage{block: shop.NewBlock(7, 0, 40), counter: shop.NewCounter(7), prices: shop.NewPrices(7), cart: shop.NewCart()} {
 		_, err := office.Put(within(t), key, value)

@@ -191,6 +191,7 @@ func TestTheLabGivesEachShopperHerOwnToken(t *testing.T) {
 	check(t, err)
 	layout, err := w.Lay(3, 1)
 	check(t, err)
+	layout.Plain = true
 	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	check(t, err)
 	var ports dev.Ports

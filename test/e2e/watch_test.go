@@ -83,6 +83,7 @@ func playWatchers(t *testing.T, apart int) {
 	check(t, err)
 	layout, err := w.Lay(3, 2)
 	check(t, err)
+	layout.UsePlainShop()
 	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	check(t, err)
 	var ports dev.Ports

@@ -39,7 +39,7 @@ func onSevenRegions(t *testing.T, play func(s *story.Stage)) {
 
 func openEvent(s *story.Stage, seats int) *event {
 	e := &event{Stage: s}
-	s.Deploy("osaka-1", shop.Module, shop.Source)
+	s.Deploy("osaka-1", shop.Module, shop.PlainSource)
 	values := map[object.Key]string{shopCounter: string(shop.NewCounter(0)), shopPrices: string(shop.NewPrices(0))}
 	for i := range object.MaxKeys - 3 {
 		e.blocks = append(e.blocks, object.Key(fmt.Sprintf("event/0/block/%d@osaka", i)))

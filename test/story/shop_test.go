@@ -49,7 +49,7 @@ func valueOf(s *story.Stage, key string) string {
 
 // openShop opens one block, which lends to some regions.
 func openShop(s *story.Stage, seats int, regions ...string) {
-	s.Deploy("osaka-1", shop.Module, shop.Source)
+	s.Deploy("osaka-1", shop.Module, shop.PlainSource)
 	s.Deploy("osaka-1", allot.Module, allot.Source)
 	s.Succeeded(s.Do("osaka-2", s.Write(map[object.Key]string{
 		shopBlock: string(shop.NewBlock(0, 0, seats)), shopCounter: string(shop.NewCounter(0)), shopPrices: string(shop.NewPrices(0)), shopCart: string(shop.NewCart()),

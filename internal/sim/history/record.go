@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"iter"
 	"slices"
 	"time"
 
@@ -73,6 +74,22 @@ func (r *Record) Refuse(status object.Status) {
 
 // IsRead tells a read of one object from a transaction or a call.
 func (r *Record) IsRead() bool { return r.Op.Call == nil && r.Op.Txn == nil }
+
+// Reads turns the record of a transaction that has only gets into a read of each key.
+// That forgets that they were of one instant. It yields nothing unless the transaction succeeded.
+func (r *Record) Reads() iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for _, outcome := range append([]object.Outcome{r.Outcome}, r.Others...) {
+			for i, value := range outcome.Got {
+				read := BeginRead(r.Op.Keys[r.Op.Txn.Get[i]], r.Sent)
+				read.Answer(object.Outcome{Got: []object.Value{value}}, r.Answered)
+				if !yield(&read) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // Shrink replaces the values that were read by their digests, which Check
 // accepts in their place.

@@ -23,12 +23,12 @@ var allSystems = []string{baselines.Fletch, baselines.FletchFarVoter, baselines.
 
 // contest is one workload, to be played by several systems.
 type contest struct {
-	regions, proxies int
-	adjust           workload.Adjustment
-	systems          []string
-	leader, report   string
-	fletchFlags      []string
-	peers            baselines.Config
+	regions, proxies     int
+	adjust               workload.Adjustment
+	systems              []string
+	leader, report, shop string
+	fletchFlags          []string
+	peers                baselines.Config
 }
 
 func init() {
@@ -58,6 +58,7 @@ It exits with 0 only if every system kept every promise. See docs/peers.md.`,
 	set.IntVar(&c.regions, "regions", 10, "number of regions, from the start of world.json")
 	set.IntVar(&c.proxies, "proxies", 4, "proxies in each region")
 	addAdjustment(set, &c.adjust)
+	set.StringVar(&c.shop, "shop", workload.Exact, "exact, or plain: without expiry, time or shoppers' tokens")
 	set.StringVar(&c.report, "report", "", "write the ratios and each system's report to this JSON `file`")
 	set.StringSliceVar(&c.systems, "systems", allSystems, "the systems to play")
 	set.StringVar(&c.leader, "leader", "", "the `region` of etcd's leader and of the only primary (default the best for the farthest shopper)")
@@ -104,7 +105,14 @@ func (c *contest) layout(path string) (*workload.Layout, error) {
 	for i := range w.Phases {
 		w.Phases[i].Faults = nil
 	}
-	return w.Lay(c.regions, c.proxies)
+	layout, err := w.Lay(c.regions, c.proxies)
+	if err != nil {
+		return nil, err
+	}
+	if c.shop == workload.Allotted {
+		return nil, errors.New("the peers have no allotments: for Fletch alone, put --shop allotted after --")
+	}
+	return layout, (&shopFlags{name: c.shop}).apply(layout)
 }
 
 func (c *contest) run(command *cobra.Command) error {
@@ -166,7 +174,7 @@ func (c *contest) playFletch(command *cobra.Command, flags []string) (*report.Re
 		return nil, err
 	}
 	run := exec.CommandContext(command.Context(), self, append([]string{
-		"run", workloadFile, "--report", reportFile, "--dir", c.peers.Dir,
+		"run", workloadFile, "--report", reportFile, "--dir", c.peers.Dir, "--shop", c.shop,
 		"--regions", strconv.Itoa(c.regions), "--proxies", strconv.Itoa(c.proxies),
 	}, flags...)...)
 	run.Stderr = command.ErrOrStderr()

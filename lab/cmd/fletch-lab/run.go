@@ -101,7 +101,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
 	set.BoolVar(&f.direct, "direct", false, directUsage)
 	set.IntVar(&f.shoppers, "shoppers", 0, "have this many carts, each with a shopper who has her own JWT")
-	set.StringVar(&f.jwt, "jwt", "", "the `algorithm` of shoppers' JWTs: ES256, RS256, EdDSA or none (default ES256 with --shoppers, or else none)")
+	set.StringVar(&f.jwt, "jwt", "", "the `algorithm` of shoppers' JWTs: ES256, RS256, EdDSA or none (default ES256; none with --shop plain, --direct or --hot-first)")
 	f.shop.add(set)
 	set.BoolVar(&f.tls, "tls", tls, "use TLS between shoppers and proxies too")
 	set.BoolVar(&f.noDelays, "no-delays", false, "add none of the world's delays, for a network that has its own")
@@ -125,7 +125,7 @@ func (f *runFlags) config(command *cobra.Command, path string) (config runner.Co
 	if err != nil {
 		return config, err
 	}
-	key, err := f.issuerKey()
+	key, err := f.issuerKey(layout)
 	if err != nil {
 		return config, err
 	}
@@ -135,7 +135,7 @@ func (f *runFlags) config(command *cobra.Command, path string) (config runner.Co
 	}
 	f.profile.Files = strings.TrimSuffix(cmp.Or(f.report, "profile"), ".json")
 	return runner.Config{
-		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays, Issuer: key,
+		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays, Issuer: key, OtherProgram: f.agent.Binary != "",
 		WaitLimit: f.waitLimit, Profile: f.profile, Backup: backup, Progress: command.ErrOrStderr(),
 	}, nil
 }
@@ -155,17 +155,25 @@ func (f *runFlags) backup(layout *workload.Layout) (runner.Backup, error) {
 }
 
 // issuerKey is nil if all operations carry the service token.
-func (f *runFlags) issuerKey() (*issuer.Key, error) {
-	if f.jwt == "none" || f.jwt == "" && f.shoppers == 0 {
+func (f *runFlags) issuerKey(layout *workload.Layout) (*issuer.Key, error) {
+	if !layout.Users {
 		return nil, nil
 	}
-	if f.hotFirst {
-		return nil, errors.New("--hot-first takes a service token, since the shop's rules have the cart first")
-	}
-	if f.shop.name == workload.Allotted {
-		return nil, errors.New("--shop allotted takes a service token, since only that is told of the follow-ups that the check needs")
-	}
 	return issuer.NewKey(cmp.Or(f.jwt, "ES256"))
+}
+
+// chooseTokens lets the flags overrule the shop on whether shoppers have their own.
+func (f *runFlags) chooseTokens(layout *workload.Layout) error {
+	asked := f.jwt != "" || f.shoppers != 0
+	switch {
+	case f.jwt == "none", !asked && (f.hotFirst || f.direct):
+		layout.Users = false
+	case f.hotFirst:
+		return errors.New("--hot-first takes a service token, since the shop's rules have the cart first")
+	case asked:
+		layout.Users = true
+	}
+	return nil
 }
 
 func (f *runFlags) layout(path string) (*workload.Layout, error) {
@@ -183,7 +191,10 @@ func (f *runFlags) layout(path string) (*workload.Layout, error) {
 	}
 	layout.HotFirst = f.hotFirst
 	layout.Direct = f.direct
-	return layout, f.shop.apply(layout)
+	if err := f.shop.apply(layout); err != nil {
+		return nil, err
+	}
+	return layout, f.chooseTokens(layout)
 }
 
 func (f *runFlags) bundle() (*dev.Bundle, error) {
