@@ -137,6 +137,7 @@ These three were written after the fact.
 | [releases](releases.md) | how packages are built, and which runs the README quotes |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
+| [witnesses](witnesses.md) | how a group whose disks all went back comes to stop |
 
 ## Decisions without a file
 These came with the design, and no rival was built: the atlas, off the path of operations; judging time

@@ -1,8 +1,6 @@
 # Bug 3: most disks of a group go back, and it takes up its past
 
-Known issue: If three of the five voters of a shelf or of the atlas, or most of all proxies, are restored from old copies of their disks at one time, confirmed writes can be lost, old values served and revoked tokens accepted, without an error. Start such proxies empty instead.
-
-State: open
+State: fixed
 
 Found by: the review at 52a7f88
 
@@ -18,17 +16,15 @@ Tests: `TestRealFormerVotersDoNotOutvoteThePresentOnes` on real processes, `Test
 **Second fix.** [The rule for witnesses](bug-196-old-disk-in-a-bare-majority.md) allowed for two old disks in the whole cluster, so any three could admit a revoked token, though no group had more than two.
 Now a token is judged only on the word of the atlas's leader, of half of the roll that has caught up since its start or been confirmed, or of all of it (`SureWitnesses`).
 The old rule still lets groups elect, since their own voters outvote old disks. So after a power cut the atlas gets a leader though other proxies are missing, and that vouches for the rest.
-Tests: `TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything` and `TestAfterAPowerCutTheAtlasSpeaksForAMissingProxy`.
+Tests: `TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything`.
 
 No count below "all" would do. A bare majority may have had the revocation. If one of those is silent, the others are not most, and with old disks they answer just as if there had been none.
 
-**What is open.** No fix is possible for the rest, short of an operator's word after every power cut. "Voters" and "all proxies" are those of the time of the copies. These tests are expected to fail.
-- `TestMostProxiesThatAreRestoredAndCutOffDoNotReviveFormerVoters`. Most proxies go back to one moment, and hear nobody who knows better. Every disk and message is what a power cut at that moment would have left,
-  so only a rule that never resumes after a power cut without an operator, or without every proxy, could refuse.
-- `TestATermThatThreeDisksForgetDoesNotMakeLogsDiverge`. All three voters that knew of a term forget it, so it is won again. Then a newer copy of one disk returns, with other entries under the same term.
-  No running replica could know of the first. For the same reason a write is lost if all the disks that had it go back.
+**Third fix.** We wrote here that no fix was possible for the rest. That was wrong: we had looked only inside the group. [Witnesses](witnesses.md) close all but the case in which every machine that knew of a write goes back,
+which is now [a bound](../docs/guarantees.md#old-disks). Elections by unsure votes now need `SureWitnesses` too.
+Both expected failures pass unchanged: `TestMostProxiesThatAreRestoredAndCutOffDoNotReviveFormerVoters` and `TestATermThatThreeDisksForgetDoesNotMakeLogsDiverge`.
 
-**Cost.** After a power cut everywhere, no group elects until over half of all proxies answer, or disks are confirmed. The atlas has a new field for each shelf.
+**Cost of the first two.** After a power cut everywhere, no group elects until over half of all proxies answer, or disks are confirmed. The atlas has a new field for each shelf.
 Since the second fix, a power cut after which a voter of the atlas is missing makes all proxies refuse, also for shelves that have all their voters. That lasts until it returns, or three other voters' disks are confirmed,
 which then takes `--data`. `fletch status` prints those commands. Before, only the atlas and the missing proxy's shelves waited for them.
 

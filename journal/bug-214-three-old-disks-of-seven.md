@@ -10,6 +10,6 @@ Found by: a reading of the fix of [bug 196](bug-196-old-disk-in-a-bare-majority.
 
 **Fix.** It allows for as many as a shelf outvotes, and for two at least.
 
-**Test.** `TestWitnessesAllowForAsManyOldDisksAsAShelfOutvotes`.
+**Test.** `TestWitnessesAllowForAnyNumberOfOldDisks`, since [the count is gone](witnesses.md).
 
 **Cost.** With `--replicas 7`, while the atlas has no leader, proxies that have restarted may need one more of their number, or `fletch confirm-disk`.

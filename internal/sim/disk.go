@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // disk is what survives a crash. It holds the core to the contract of
@@ -15,6 +16,7 @@ import (
 type disk struct {
 	atlas  *atlas.Atlas
 	groups map[replica.GroupID]replica.Saved
+	marks  wire.KnownMarks
 }
 
 func newDisk(a *atlas.Atlas) disk {
@@ -27,7 +29,7 @@ func (d disk) clone() disk {
 		saved.Entries = slices.Clone(saved.Entries)
 		groups[id] = saved
 	}
-	return disk{d.atlas, groups}
+	return disk{d.atlas, groups, d.marks}
 }
 
 // lacks returns the groups that only the other disk has.

@@ -12,7 +12,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -163,9 +162,6 @@ func TestARetiredShelfDoesNotComeBackWithItsDisks(t *testing.T) {
 
 // Most of all proxies go back to one moment, and hear none of the others. To them it is a power cut.
 func TestMostProxiesThatAreRestoredAndCutOffDoNotReviveFormerVoters(t *testing.T) {
-	if knownbug.Fails(t, 3, `reads .* as "0", though 1 was acknowledged|has the members .*, and is planned as`) {
-		return
-	}
 	story.Run(t, func(s *story.Stage) {
 		p := outdateVoters(s)
 		restored := slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return slices.Contains(p.later, m) })

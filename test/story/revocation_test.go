@@ -120,23 +120,22 @@ func TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything(t *testing.
 	}
 }
 
-// After a power cut, nine proxies of ten are no sure witnesses. It takes a leader of the atlas, whose voters outvote their old disks.
-func TestAfterAPowerCutTheAtlasSpeaksForAMissingProxy(t *testing.T) {
-	for name, votes := range map[string]bool{"it has no vote there": false, "it has one, so disks must be confirmed": true} {
+// After a power cut, nine proxies of ten are no sure witnesses: their disks may all be old, and the tenth may know it.
+func TestAfterAPowerCutTheStatusLeadsOutOfTheWaitForAMissingProxy(t *testing.T) {
+	for name, votes := range map[string]bool{"it has no vote in the atlas": false, "it has one": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := story.Sized(t, 5, 2)
 			all := s.Machines()
-			all[slices.IndexFunc(all, func(m *sim.Machine) bool { return slices.Contains(s.Atlas().Voters, m.ID()) == votes })].Crash()
+			missing := all[slices.IndexFunc(all, func(m *sim.Machine) bool { return slices.Contains(s.Atlas().Voters, m.ID()) == votes })]
+			missing.Crash()
 			restartAfter(s, time.Second, running(s)...)
 			s.Advance(5 * time.Second)
-			if votes {
-				outage := findOutages(s)[0]
-				if !strings.Contains(outage.Problem, "ALL shelves") || !strings.Contains(outage.Advice, "--data") {
-					t.Fatalf("the status does not say why all is refused, or what to do: %+v", outage)
-				}
-				obey(t, s, outage)
+			outage := findOutages(s)[0]
+			if !strings.Contains(outage.Problem, "ALL shelves") || !strings.Contains(outage.Problem, missing.Name) || !strings.Contains(outage.Advice, "--data") {
+				t.Fatalf("the status does not say why all is refused, or what to do: %+v", outage)
 			}
+			obey(t, s, outage)
 			for _, m := range running(s) {
 				if m.Freshness() != node.CaughtUp {
 					t.Errorf("%s refuses requests", m)

@@ -399,3 +399,20 @@ func threeOldDisks(r *Run) {
 	c.keepReading(seat, 8*time.Second)
 	c.finishWithHelp([]string{seat}, behind)
 }
+
+// restoredShelf puts all of a shelf's disks back just after a write, of which only its origin knows.
+func restoredShelf(r *Run) {
+	c := r.start(size(3, 2))
+	c.write(seat, 0)
+	c.blameFromNow("DISK-7")
+	_, voters := c.shelfOf(seat)
+	origin := rig.Without(c.Members(), voters...)[0]
+	c.each(voters, (*rig.Proxy).CopyDisk)
+	c.write(seat, 1, origin)
+	rig.Kill(voters...)
+	c.each(voters, (*rig.Proxy).RollBack)
+	c.startAll(voters...)
+	c.keepReading(seat, 15*time.Second)
+	code, said := c.Command(origin, "status")
+	r.Check("DISK-7", code == 1 && strings.Contains(said, "OUTAGE (old_disks)"), "fletch status exits with %d and says %.600q", code, said)
+}

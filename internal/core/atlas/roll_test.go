@@ -49,18 +49,15 @@ func TestNoChangeOfProxiesDuringACutMakesASecondMajority(t *testing.T) {
 }
 
 // Six proxies of eleven had a revocation. Some of those return with old disks, and the rest of them are silent.
-func TestWitnessesAllowForAsManyOldDisksAsAShelfOutvotes(t *testing.T) {
-	for replicas, old := range map[int]object.ProxyID{3: 2, 5: 2, 7: 3} {
-		a := &Atlas{Settings: Settings{Replicas: replicas}}
-		for id := range object.ProxyID(11) {
-			a.Proxies = append(a.Proxies, Proxy{ID: id + 1})
-		}
-		unsure := func(p *Proxy) bool { return p.ID > 5 }
-		if a.Witnesses(func(p *Proxy) bool { return p.ID <= 5+old }, unsure) {
-			t.Errorf("with %d replicas, %d old disks hide the revocation", replicas, old)
-		}
-		if !a.Witnesses(func(p *Proxy) bool { return p.ID <= 6+old }, unsure) {
-			t.Errorf("with %d replicas, one more than %d old disks is not enough", replicas, old)
+func TestWitnessesAllowForAnyNumberOfOldDisks(t *testing.T) {
+	a := &Atlas{}
+	for id := range object.ProxyID(11) {
+		a.Proxies = append(a.Proxies, Proxy{ID: id + 1})
+	}
+	for answering := range object.ProxyID(12) {
+		enough := a.SureWitnesses(func(p *Proxy) bool { return p.ID <= answering }, func(p *Proxy) bool { return p.ID > 5 })
+		if enough != (answering == 11) {
+			t.Errorf("%d proxies are enough: %v", answering, enough)
 		}
 	}
 }

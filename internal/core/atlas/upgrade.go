@@ -27,6 +27,9 @@ func (a *Atlas) join(who *JoinRequest) error {
 	if err := who.formats().Check(a.Format); err != nil {
 		return err
 	}
+	if err := a.CheckReturn(who); err != nil {
+		return err
+	}
 	if earlier := a.ProxyNamed(who.Name); earlier != nil && !a.hasKey(who.PublicKey) {
 		if err := a.checkDispensable(earlier); err != nil {
 			return err

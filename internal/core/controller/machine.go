@@ -21,6 +21,9 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if err != nil {
 		panic(fmt.Sprintf("atlas entry %d: %v", index, err))
 	}
+	if next.Entry.Term != 0 {
+		next.Entry.Index = index
+	}
 	m.Atlas, m.data = next, nil
 }
 
@@ -47,8 +50,11 @@ func (m *Machine) After(entries ...[]byte) (*atlas.Atlas, error) {
 
 // Restore implements replica.Machine.
 func (m *Machine) Restore(s *replica.Snapshot) error {
+	m.Atlas, m.data = nil, s.Bytes()
+	if len(m.data) == 0 {
+		return nil
+	}
 	m.Atlas = &atlas.Atlas{}
-	m.data = s.Bytes()
 	_, err := m.Atlas.UnmarshalMsg(m.data)
 	return err
 }

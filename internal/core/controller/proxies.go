@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // minDrainTime is how long a leaving proxy stays at least, to finish its clients' requests.
@@ -24,6 +25,7 @@ func updateProxy(p *plan, proxy *atlas.Proxy) {
 	if proxy.State >= atlas.Leaving && news.leaving == 0 {
 		news.leaving = p.now
 	}
+	noteSilence(p, proxy)
 	switch silence := p.now - news.heard; {
 	case proxy.State == atlas.Removed:
 	case proxy.State == atlas.Leaving:
@@ -36,6 +38,19 @@ func updateProxy(p *plan, proxy *atlas.Proxy) {
 		set(p, &proxy.State, max(proxy.State, atlas.Down))
 	case news.atlas != 0:
 		set(p, &proxy.State, atlas.Up)
+	}
+}
+
+// noteSilence keeps Proxy.SilentIn. A new controller calls nobody silent at first, so only a report ends a silence.
+func noteSilence(p *plan, proxy *atlas.Proxy) {
+	switch silent := !p.news.answers(proxy); {
+	case proxy.State == atlas.Removed || p.next.Format.InUse < wire.MarksSince:
+	case silent && proxy.SilentIn == 0:
+		proxy.SilentIn = p.next.Version
+		p.amended = true
+	case !silent && proxy.SilentIn != 0 && p.news.proxy(proxy.ID).atlas != 0:
+		proxy.SilentIn = 0
+		p.amended = true
 	}
 }
 

@@ -15,12 +15,13 @@ import (
 func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.Atlas, error) {
 	next := newest.Edit()
 	next.Version = newest.Version.NextGeneration()
+	next.Entry = object.Mark{}
 	for i := range next.Proxies {
 		switch p := &next.Proxies[i]; {
 		case slices.Contains(stopped, p.ID):
 			p.State = atlas.Removed
 		case p.State < atlas.Leaving:
-			p.State = atlas.Up
+			p.State, p.SilentIn = atlas.Up, 0
 		}
 	}
 	for i := range next.Shelves {

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "d5e64b2c7639b311"
+const goldenDigest = "cf2b0559940c1ea5"

@@ -25,7 +25,9 @@ func (s *shelfReplica) deliver() (delivered bool) {
 		s.courierBatches[0] = nil
 		s.courierBatches = s.courierBatches[1:]
 		for i := 0; committed && i < len(batch.Messages); i++ {
-			s.set.env.Send(batch.Messages[i].To, &batch.Messages[i])
+			relay := batch.Messages[i]
+			relay.Mark = s.set.witness.committed(s.id)
+			s.set.env.Send(relay.To, &relay)
 			delivered = true
 		}
 	}

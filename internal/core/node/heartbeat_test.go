@@ -11,7 +11,7 @@ import (
 )
 
 func newHeartbeat(f *fixture) *heartbeat {
-	return &heartbeat{env: f.Env, host: new(replica.Host), router: locate.NewRouter(f.Env), rand: fixedRand()}
+	return &heartbeat{env: f.Env, host: new(replica.Host), router: locate.NewRouter(f.Env), rand: fixedRand(), witness: newWitness(f.Env, nil, nil)}
 }
 
 func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {

@@ -66,4 +66,6 @@ type WatchRead struct {
 type WatchAnswer struct {
 	Stamp uint64
 	State State
+	// Mark is how far the shelf that answers has committed.
+	Mark object.Mark `since:"2"`
 }

@@ -323,52 +323,6 @@ func (z *Subscribe) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *WatchAnswer) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Stamp)
-	o, err = z.State.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "State")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *WatchAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
-		return
-	}
-	bts, err = z.State.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "State")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WatchAnswer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.State.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *WatchRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -413,3 +367,132 @@ func (z *WatchRead) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Has.Msgsize()
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstWatchAnswer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Stamp)
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstWatchAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	bts, err = z.State.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstWatchAnswer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.State.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since2WatchAnswer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Stamp)
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since2WatchAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	bts, err = z.State.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	bts, err = z.Mark.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since2WatchAnswer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.State.Msgsize() + z.Mark.Msgsize()
+	return
+}
+
+// The shapes of WatchAnswer.
+type (
+	firstWatchAnswer  WatchAnswer
+	since2WatchAnswer WatchAnswer
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *WatchAnswer) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Mark == (WatchAnswer{}).Mark {
+		return (*firstWatchAnswer)(z).MarshalMsg(b)
+	}
+	return (*since2WatchAnswer)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *WatchAnswer) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 2 {
+		z.Mark = (WatchAnswer{}).Mark
+		return (*firstWatchAnswer)(z).UnmarshalMsg(b)
+	}
+	return (*since2WatchAnswer)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *WatchAnswer) Msgsize() int { return (*since2WatchAnswer)(z).Msgsize() }

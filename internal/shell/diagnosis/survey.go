@@ -131,6 +131,14 @@ func (s *Survey) Answered(id object.ProxyID) (answered, asked bool) {
 	return answered, asked
 }
 
+// silent lists the proxies that have been asked in vain.
+func (s *Survey) silent() []object.ProxyID {
+	return slices.DeleteFunc(s.members(), func(id object.ProxyID) bool {
+		answered, asked := s.Answered(id)
+		return answered || !asked
+	})
+}
+
 // Shelves lists the shelves that should be serving.
 func Shelves(a *atlas.Atlas) (ids []object.ShelfID) {
 	for i := range a.Shelves {

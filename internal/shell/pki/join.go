@@ -36,7 +36,8 @@ type joinRequest struct {
 	Formats                 format.Range
 	Token                   string
 	Name, Region, Addr, URL string
-	Draft                   string `json:",omitempty" since:"2"`
+	Draft                   string         `json:",omitempty" since:"2"`
+	Outlived                object.ProxyID `json:",omitempty" since:"2"`
 }
 
 type joinResponse struct {
@@ -55,7 +56,7 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 	if err != nil {
 		return nil, err
 	}
-	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{format.ThisBuild(), token, who.Name, who.Region, who.Addr, who.URL, format.Draft()})
+	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{format.ThisBuild(), token, who.Name, who.Region, who.Addr, who.URL, format.Draft(), who.Outlived})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("joining through %s: %w", addr, err)
@@ -146,10 +147,13 @@ func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, complete boo
 		return err
 	}
 	key := conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo
-	who := &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key, Formats: p.Formats}
+	who := &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key, Formats: p.Formats, Outlived: p.Outlived}
+	if err := a.CheckReturn(who); err != nil {
+		return respond(conn, joinResponse{Error: err.Error(), Final: complete})
+	}
 	next, err := admit(ctx, atlas.Command{Join: who, By: Hash(p.Token)}, a.Version)
 	if err != nil {
-		return respond(conn, joinResponse{Error: err.Error()})
+		return respond(conn, joinResponse{Error: err.Error(), Final: errors.Is(err, atlas.ErrSuccessorAnswers)})
 	}
 	if self := pinned(next, key); self == nil || self.State == atlas.Removed {
 		return respond(conn, joinResponse{Error: "this key's proxy was removed: empty its data folder to join afresh", Final: true})

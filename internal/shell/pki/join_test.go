@@ -135,7 +135,7 @@ func TestBadCommandsAreRefused(t *testing.T) {
 		"peer address":                func(p *joinRequest) { p.Addr = "nowhere" },
 		"no join request":             func(p *joinRequest) { p.URL = strings.Repeat("x", maxJoinRequest) },
 	} {
-		p := joinRequest{format.ThisBuild(), good, newcomer.Name, newcomer.Region, newcomer.Addr, newcomer.URL, format.Draft()}
+		p := joinRequest{format.ThisBuild(), good, newcomer.Name, newcomer.Region, newcomer.Addr, newcomer.URL, format.Draft(), 0}
 		change(&p)
 		answer, _ := sendJoinRequest(t.Context(), d.addr, must(joinConfig(good, must(NewKey()))), p)
 		d.with(func() {

@@ -85,3 +85,15 @@ func createKey(path string) (*Key, error) {
 	}
 	return key, nil
 }
+
+// MoveKey durably replaces a folder's key with that of another, and erases the old one's certificates.
+func MoveKey(from, to string) error {
+	if err := erase(filepath.Join(to, certificatesFile)); err != nil {
+		return err
+	}
+	path := filepath.Join(to, KeyFile)
+	if err := os.Rename(filepath.Join(from, KeyFile), path); err != nil {
+		return err
+	}
+	return syncFolderOf(path)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/golden"
 )
 
@@ -29,6 +30,12 @@ func TestGoldenDisk(t *testing.T) {
 		check(t, d.SaveAtlas(&a))
 		check(t, d.write(w))
 		check(t, d.write(large))
+		if s.Version >= wire.MarksSince {
+			marks := make(wire.KnownMarks, 1)
+			s.Fill(&marks[0])
+			d.pendingWork.marks = marks
+			check(t, d.writeCachedMarks())
+		}
 		// A higher one would upgrade the files at once, and so close the way back.
 		s.Line("Pebble's format: %v", d.db.FormatMajorVersion())
 		files, err := fs.List("/data/snapshots")

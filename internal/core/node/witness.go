@@ -1,0 +1,244 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// saveMarksEvery is how much of what a witness has heard a crash can take from it.
+	saveMarksEvery = time.Second
+	// marksPerPong is how many marks the atlas's leader passes on with each pong.
+	marksPerPong = 8
+	// excusedGrace is how long an inquiry waits for proxies that it does not need. They may only have lost touch with the atlas's leader.
+	excusedGrace = 500 * time.Millisecond
+	// inquiryLife outlasts the pause between two ballots.
+	inquiryLife = 10 * time.Second
+)
+
+// witness remembers how far each group has committed, so that voters whose disks went back together cannot
+// resume as if nothing had happened. replica/witness.go has the rules that use it.
+//
+// Every message that tells of a commit carries a mark: an answer, a parcel, the news that one was taken, and each
+// atlas. So whoever knows of a write has its mark. Leaders also report theirs to the atlas's leader, whose pongs
+// spread them to all. No operation waits for any of that, or for the table to reach the disk.
+//
+// An inquiry waits for every proxy, since any may be the only witness. It excuses one that the atlas called silent
+// before the group's leader reported a mark. That proxy served no client by then, so the mark covers all that it knows.
+// Nor does it wait for a newcomer that has yet to report, which may never have heard of its admission.
+type witness struct {
+	env      *env.Env
+	replicas *replicaSet
+
+	known   wire.KnownMarks // by shelf, and only of those that the atlas has
+	unsaved bool
+	savedAt time.Duration
+
+	wanted   map[replica.GroupID]inquiry
+	answered map[object.ProxyID]time.Duration // the stamp of each one's latest answer
+	askedAt  time.Duration
+	askedFor time.Duration // the latest inquiry at that time
+}
+
+// inquiry is a group's wish for answers from after a time. It lapses unless the group renews it.
+type inquiry struct{ since, renewedAt time.Duration }
+
+func newWitness(e *env.Env, replicas *replicaSet, saved wire.KnownMarks) *witness {
+	w := &witness{env: e, replicas: replicas, wanted: map[replica.GroupID]inquiry{}, answered: map[object.ProxyID]time.Duration{}}
+	w.noteAll(saved)
+	w.unsaved = false
+	return w
+}
+
+func (w *witness) inUse() bool { return w.env.View.Format.InUse >= wire.MarksSince }
+
+// note ignores a shelf that the atlas lacks, since a recovery of the atlas may give its number to another.
+func (w *witness) note(heard wire.KnownMark) {
+	id := heard.Mark.Shelf
+	if heard.Mark.Index == 0 || int(id) > len(w.env.View.Shelves) {
+		return
+	}
+	for int(id) >= len(w.known) {
+		w.known = append(w.known, wire.KnownMark{})
+	}
+	known := &w.known[id]
+	if heard.Mark.Compare(known.Mark) > 0 {
+		known.Mark = heard.Mark
+		w.unsaved = true
+	}
+	if heard.Atlas > known.Atlas {
+		known.Atlas = heard.Atlas
+		w.unsaved = true
+	}
+}
+
+func (w *witness) noteAll(heard []wire.KnownMark) {
+	for _, one := range heard {
+		w.note(one)
+	}
+}
+
+// hear notes the marks in any message that arrives.
+func (w *witness) hear(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Pong:
+		w.noteAll(m.Marks)
+	case *atlas.Report:
+		for i := range m.Shelves {
+			w.note(wire.KnownMark{Mark: m.Shelves[i].Committed, Atlas: m.Atlas})
+		}
+	default:
+		if mark, _ := wire.MarkOf(m); mark != nil {
+			w.note(wire.KnownMark{Mark: *mark})
+		}
+	}
+}
+
+// stamp completes a message that is about to leave for the first time. What it tells of has been applied here by now.
+func (w *witness) stamp(m wire.Message) {
+	if mark, id := wire.MarkOf(m); mark != nil && mark.Index == 0 {
+		if committed := w.committed(id); committed != *mark {
+			*mark = committed
+		}
+	}
+}
+
+// committed marks what this proxy's replica of a shelf has applied. It is empty if there is none, or marks are not yet in use.
+func (w *witness) committed(id object.ShelfID) object.Mark {
+	if s := w.replicas.shelf(id); s != nil && w.inUse() {
+		return s.group.Committed()
+	}
+	return object.Mark{}
+}
+
+func (w *witness) of(id object.ShelfID) (known wire.KnownMark) {
+	if int(id) < len(w.known) {
+		known = w.known[id]
+	}
+	if view := w.env.View; id == 0 {
+		known.Atlas = view.Version
+		if view.Entry.Compare(known.Mark) > 0 {
+			known.Mark = view.Entry
+		}
+	}
+	return known
+}
+
+// Mark implements replica.Witnesses.
+func (w *witness) Mark(id replica.GroupID) object.Mark { return w.of(object.ShelfID(id)).Mark }
+
+// AskedSince implements replica.Witnesses.
+func (w *witness) AskedSince(id replica.GroupID, since time.Duration) bool {
+	if !w.inUse() {
+		return true
+	}
+	w.wanted[id] = inquiry{since, w.env.Now}
+	if len(w.awaited(id)) > 0 {
+		return false
+	}
+	delete(w.wanted, id)
+	return true
+}
+
+// awaited lists the proxies that a group's inquiry waits for, if it has one.
+func (w *witness) awaited(id replica.GroupID) (ids []object.ProxyID) {
+	wanted, asks := w.wanted[id]
+	if !asks {
+		return nil
+	}
+	reportedIn := w.of(object.ShelfID(id)).Atlas
+	for _, p := range w.unheardSince(wanted.since) {
+		if excused := p.SilentIn != 0 && p.SilentIn <= reportedIn || w.env.View.Unborn(p); !excused || w.env.Now-wanted.since < excusedGrace {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+func (w *witness) unheardSince(since time.Duration) (unheard []*atlas.Proxy) {
+	for i := range w.env.View.Proxies {
+		if p := &w.env.View.Proxies[i]; p.ID != w.env.Self && p.State != atlas.Removed && w.answered[p.ID] <= since {
+			unheard = append(unheard, p)
+		}
+	}
+	return unheard
+}
+
+func (w *witness) onRequest(from object.ProxyID, m *wire.MarksRequest) {
+	answer := &wire.Marks{Stamp: m.Stamp, Run: m.Run}
+	for _, id := range m.Shelves {
+		w.note(wire.KnownMark{Mark: w.committed(id)})
+		if known := w.of(id); known.Mark.Index != 0 {
+			answer.Known = append(answer.Known, known)
+		}
+	}
+	w.env.Send(from, answer)
+}
+
+func (w *witness) onMarks(from object.ProxyID, m *wire.Marks) {
+	w.noteAll(m.Known)
+	if m.Run == w.env.Run {
+		w.answered[from] = max(w.answered[from], m.Stamp)
+	}
+}
+
+// sample is the marks for a pong of the atlas's leader. Any number that varies picks them.
+func (w *witness) sample(pick uint64) (marks []wire.KnownMark) {
+	if !w.inUse() {
+		return nil
+	}
+	shelves := w.env.View.Shelves
+	for i := 0; i < len(shelves) && len(marks) < marksPerPong; i++ {
+		s := &shelves[(pick+uint64(i))%uint64(len(shelves))]
+		if known := w.of(s.ID); !s.Ended() && known.Mark.Index != 0 {
+			marks = append(marks, known)
+		}
+	}
+	return marks
+}
+
+// ask questions the proxies that have not answered: at once for a new inquiry, and otherwise after a pause.
+func (w *witness) ask(pause time.Duration) {
+	var since time.Duration
+	for id, wanted := range w.wanted {
+		if w.env.Now-wanted.renewedAt > inquiryLife {
+			delete(w.wanted, id)
+		} else {
+			since = max(since, wanted.since)
+		}
+	}
+	now := w.env.Now
+	if since == 0 || now <= since || since <= w.askedFor && now-w.askedAt < pause {
+		return
+	}
+	w.askedAt, w.askedFor = now, since
+	request := &wire.MarksRequest{Stamp: now, Run: w.env.Run, Shelves: w.replicas.where(func(*replica.Group) bool { return true })}
+	for _, p := range w.unheardSince(since) {
+		w.env.Send(p.ID, request)
+	}
+}
+
+// toSave returns the table if it is time to store that, and otherwise nil.
+func (w *witness) toSave() wire.KnownMarks {
+	if !w.inUse() || w.env.Now-w.savedAt < saveMarksEvery {
+		return nil
+	}
+	w.savedAt = w.env.Now
+	for _, s := range w.replicas.shelves {
+		w.note(wire.KnownMark{Mark: s.group.Committed()}) // it outlasts the replica
+	}
+	if !w.unsaved {
+		return nil
+	}
+	w.unsaved = false
+	return slices.DeleteFunc(slices.Clone(w.known), func(known wire.KnownMark) bool {
+		s := w.env.View.Shelf(known.Mark.Shelf)
+		return known.Mark.Index == 0 || s != nil && s.Ended()
+	})
+}

@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go run -C ../../../tools ./encoders $PWD/marks.go marks_gen.go
+//msgp:tuple KnownMark MarksRequest Marks
+
+// MarksSince is the cluster version from which marks are sent and stored.
+const MarksSince format.Version = 2
+
+// KnownMark is the latest mark of one log that a proxy has heard of.
+type KnownMark struct {
+	Mark object.Mark
+	// Atlas is a version that the log's leader had before it got that far, or 0.
+	Atlas atlas.Version
+}
+
+// KnownMarks is a proxy's table of marks, as its disk has it.
+type KnownMarks []KnownMark
+
+// MarksRequest asks a proxy what it knows some logs to have committed. Stamp and Run are as in a Ping.
+type MarksRequest struct {
+	Stamp   time.Duration
+	Run     uint64
+	Shelves []object.ShelfID
+}
+
+// Marks answers a MarksRequest.
+type Marks struct {
+	Stamp time.Duration
+	Run   uint64
+	Known []KnownMark
+}
+
+// Since says that the message is new in that version.
+func (*MarksRequest) Since() format.Version { return MarksSince }
+
+// Since says that the message is new in that version.
+func (*Marks) Since() format.Version { return MarksSince }
+
+// MarkOf finds the mark in a message that tells of a shelf's commit, and that shelf if the message names it.
+// The mark is nil for any other message.
+func MarkOf(m Message) (mark *object.Mark, of object.ShelfID) {
+	switch m := m.(type) {
+	case *Answer:
+		return &m.Mark, m.Shelf
+	case *Parcel:
+		return &m.Mark, m.Parcel.Giver
+	case *Taken:
+		return &m.Mark, m.Taker
+	case *WatchAnswer:
+		return &m.Mark, m.Mark.Shelf
+	case *Relay:
+		return &m.Mark, m.Mark.Shelf
+	}
+	return nil, 0
+}
