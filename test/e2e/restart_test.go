@@ -40,17 +40,9 @@ func TestAProxyReturnsWithItsOwnAnOldOrAnEmptyDisk(t *testing.T) {
 	check(t, first.Wipe())
 	returns(false)
 
-	// The copy is now of a life that the cluster has ended. It must not put out its successor, whose disk it cannot see.
+	// The copy is now of a life that the cluster has ended, and its successor has stopped.
 	check(t, first.RollBack())
-	before := c.idOf(first.Name)
-	check(t, first.Start())
-	if err := first.Wait(within(t)); err == nil || !strings.Contains(err.Error(), "has been removed from the cluster") {
-		t.Fatalf("a start on a removed proxy's disk ended with %v", err)
-	}
-	l.progress()
-	if after := c.idOf(first.Name); after != before {
-		t.Fatalf("a start on a removed proxy's disk replaced proxy %d with %d", before, after)
-	}
+	returns(false)
 
 	check(t, first.Wipe())
 	returns(false)

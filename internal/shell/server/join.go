@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -27,22 +28,27 @@ func join(ctx context.Context, c *Config, f *folder) error {
 	if !c.canJoin() {
 		return fmt.Errorf("%s belongs to no cluster: join one with --join and --join-token, or create one with fletch init", c.Dir)
 	}
-	who, err := c.JoinRequest()
-	if err != nil {
-		return err
-	}
-	who.PublicKey = f.key.Public()
-	// Admission removes any earlier proxy of this name, so be sure of the ports first.
-	if err := probe(c.listenAddrs(who.Addr, who.URL)); err != nil {
-		return err
-	}
-	a, err := askSeeds(ctx, c, func(ctx context.Context, seed string) (*atlas.Atlas, error) {
-		return pki.Join(ctx, seed, c.JoinToken, f.key, who)
-	})
+	a, err := askToJoin(ctx, c, f.key, 0)
 	if err != nil {
 		return err
 	}
 	return f.adopt(a)
+}
+
+// askToJoin returns an atlas that has admitted a key. Outlived is as in atlas.JoinRequest.
+func askToJoin(ctx context.Context, c *Config, key *pki.Key, outlived object.ProxyID) (*atlas.Atlas, error) {
+	who, err := c.JoinRequest()
+	if err != nil {
+		return nil, err
+	}
+	who.PublicKey, who.Outlived = key.Public(), outlived
+	// Admission removes any earlier proxy of this name, so be sure of the ports first.
+	if err := probe(c.listenAddrs(who.Addr, who.URL)); err != nil {
+		return nil, err
+	}
+	return askSeeds(ctx, c, func(ctx context.Context, seed string) (*atlas.Atlas, error) {
+		return pki.Join(ctx, seed, c.JoinToken, key, who)
+	})
 }
 
 func probe(addrs ...string) error {
