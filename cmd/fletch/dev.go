@@ -75,6 +75,7 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budg
 	if err != nil {
 		return err
 	}
+	defer cluster.StopStrays()
 	defer cluster.Stop()
 	shops, err := openDev(ctx, cluster, options)
 	if err != nil {

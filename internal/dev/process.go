@@ -170,11 +170,14 @@ func (p *Process) Terminate(ctx context.Context) error {
 	return p.Wait(ctx)
 }
 
+// stopGrace is how long a proxy may take to stop before it is killed.
+const stopGrace = 5 * time.Second
+
 // Stop ends the proxy without a handover, as suits a whole cluster going down.
 func (p *Process) Stop() {
 	p.signal(syscall.SIGINT)
 	p.Resume()
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), stopGrace)
 	defer cancel()
 	_ = p.Wait(ctx)
 	p.Kill()

@@ -77,6 +77,19 @@ func TestDevPrintsALineThatBuysATicketAndResumes(t *testing.T) {
 		if len(manifest.Proxies) != 6 || manifest.Token != line[1] {
 			t.Fatalf("cluster.json is:\n%s", text)
 		}
+		restarted := manifest.Proxies[1] // by hand, so that fletch dev is not its parent
+		check(t, syscall.Kill(restarted.PID, syscall.SIGKILL))
+		eventually(t, func() error {
+			if syscall.Kill(restarted.PID, 0) == nil {
+				return errors.New("it has not died")
+			}
+			return nil
+		})
+		background(t, filepath.Join(dir, "restarted.log"), nil, restarted.Argv...)
+		eventually(t, func() error {
+			_, err := connect(t, client.Config{URLs: []string{restarted.URL}, Token: manifest.Token}).Status(within(t))
+			return err
+		})
 		interrupt(devCluster)
 		for _, p := range manifest.Proxies {
 			if syscall.Kill(p.PID, 0) == nil {
