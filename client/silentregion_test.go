@@ -262,6 +262,7 @@ func TestProxiesThatFailSoonDoNotHideTheRest(t *testing.T) {
 type beating struct {
 	done   <-chan struct{}
 	events string
+	ageMs  int
 	until  time.Time
 	stalls bool // at that time it falls silent, and does not break
 }
@@ -272,7 +273,8 @@ func (b *beating) Read(p []byte) (int, error) {
 		case <-b.done:
 			return 0, io.EOF
 		case <-time.After(time.Second):
-			b.events = ":\n\n"
+			b.ageMs += 1000
+			b.events = fmt.Sprintf(": %d %d\n\n", b.ageMs, b.ageMs+2000)
 		}
 	}
 	if time.Now().After(b.until) {

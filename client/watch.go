@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// watchSilence is how long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second.
+	// watchSilence is how long a stream may be silent. A proxy sends a heartbeat every second.
 	watchSilence = 3 * time.Second
 	// realWait without a heartbeat shows that it was not at hand, so that it is not the caller who made it late.
 	realWait = 100 * time.Millisecond
@@ -52,7 +52,7 @@ type Event struct {
 // acknowledged before the call. There is no order between keys.
 //
 // It reconnects by itself, at other proxies if need be, and never goes back. Its keys are stale
-// meanwhile, and while a slow network or a slow caller keeps it over 3 s behind. It ends when the context does, and with an error only if a proxy refuses
+// meanwhile, and while a slow network or a slow caller keeps it 2 s behind, or its proxy stands still. It ends when the context does, and with an error only if a proxy refuses
 // it for good, as when the token has expired and there is no newer one. A token source that fails is asked again.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -88,8 +88,11 @@ type watch struct {
 	leftAt time.Time
 	// heardAt is when the present stream last completed an event or a heartbeat.
 	heardAt time.Time
-	// behind is set from an event that was seconds old when it was read, or such a heartbeat that was waited for, until a fresh heartbeat.
+	// behind is set from an event or a wait beyond the end of the lease, until a heartbeat renews that.
 	behind bool
+	// lagging is set from then until a heartbeat comes on time. A proxy's clock that has stood still makes all later leases
+	// of the stream shorter.
+	lagging bool
 	// leaveAt is when its patience with the present stream ends, if it has a reason to leave.
 	leaveAt time.Time
 }
@@ -101,21 +104,6 @@ type watchedKey struct {
 	// What the present stream has said: anything at all, a state, and that the key is stale.
 	mentioned, stated, doubted bool
 }
-
-// pulse dates a stream's last heartbeat on our clock, by when it would have come if nothing had held it up.
-type pulse struct {
-	age time.Duration // of the stream, as the heartbeat gave it
-	at  time.Time
-}
-
-// beat allows for a proxy's clock that is slower than ours by a thousandth.
-func (p *pulse) beat(age time.Duration) {
-	passed := age - p.age
-	p.age = age
-	p.at = p.at.Add(min(passed+passed/1000, time.Since(p.at)))
-}
-
-func (p *pulse) old() bool { return time.Since(p.at) > watchSilence }
 
 func (w *watch) run(ctx context.Context) *Error {
 	began := time.Now()
@@ -212,42 +200,30 @@ func (w *watch) follow(ctx context.Context, base, token string) result {
 		return result{err: parseProblem(resp, body)}
 	}
 	silence.Stop()
-	return result{err: failure(Refused, w.read(timedReader{resp.Body, silence}))}
+	return result{err: failure(Refused, w.read(resp.Body, silence))}
 }
 
 // watchPath leaves unescaped what may be, since the line of a request is limited.
 func watchPath(keys []string) string {
-	return "/v1/watch?" + strings.NewReplacer("%2F", "/", "%3A", ":", "%40", "@").Replace(url.Values{"key": keys}.Encode())
+	return "/v1/watch?lease=true&" + strings.NewReplacer("%2F", "/", "%3A", ":", "%40", "@").Replace(url.Values{"key": keys}.Encode())
 }
 
-// timedReader runs a timer only while it waits, so that a slow caller is not taken for a silent proxy.
-type timedReader struct {
-	io.Reader
-	silence *time.Timer
-}
-
-func (r timedReader) Read(p []byte) (int, error) {
-	r.silence.Reset(watchSilence)
-	defer r.silence.Stop()
-	return r.Reader.Read(p)
-}
-
-func (w *watch) read(stream io.Reader) error {
+func (w *watch) read(stream io.Reader, silence *time.Timer) error {
 	for _, key := range w.keys {
 		key.mentioned = false
 		key.stated = false
 		key.doubted = false
 	}
-	w.behind = false
+	w.behind, w.lagging = false, false
 	w.leaveAt = time.Time{}
-	last := pulse{at: time.Now()}
-	lines := bufio.NewScanner(stream)
+	last := newLease()
+	lines := bufio.NewScanner(timedReader{stream, silence, last, func() { w.setBehind(true) }})
 	lines.Buffer(nil, longestLine)
 	var e Event
 	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		advance, line, err := bufio.ScanLines(data, atEOF)
 		if advance == 0 && e.Kind != "" { // an event that trickles in holds up all that follows
-			w.setBehind(w.behind || last.old())
+			w.setBehind(w.behind || last.ended())
 		}
 		return advance, line, err
 	})
@@ -261,9 +237,9 @@ func (w *watch) read(stream io.Reader) error {
 			}
 		case "":
 			if len(value) > 0 { // a comment
-				w.takeHeartbeat(value, &last)
+				w.takeHeartbeat(value, last)
 			} else if e.Kind != "" {
-				w.setBehind(w.behind || last.old())
+				w.setBehind(w.behind || last.ended())
 				w.take(e)
 				e = Event{}
 			}
@@ -273,7 +249,7 @@ func (w *watch) read(stream io.Reader) error {
 		}
 		w.heardAt = time.Now()
 		switch {
-		case !w.behind && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
+		case !w.behind && !w.lagging && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
 			w.leaveAt = time.Time{}
 		case w.leaveAt.IsZero():
 			w.leaveAt = time.Now().Add(w.patience + rand.N(w.patience/2))
@@ -311,11 +287,11 @@ func parseObject(data []byte, o *Object) error {
 	return nil
 }
 
-func (w *watch) takeHeartbeat(text []byte, last *pulse) {
-	if ms, err := strconv.ParseInt(string(text), 10, 64); err == nil {
-		last.beat(time.Duration(ms) * time.Millisecond)
+func (w *watch) takeHeartbeat(text []byte, last *lease) {
+	if last.renew(string(text)) {
 		waited := time.Since(w.heardAt) > realWait // or a slow caller would be told stale and live for ever
-		w.setBehind((w.behind || waited) && last.old())
+		w.lagging = (w.lagging || w.behind) && last.late
+		w.setBehind((w.behind || waited) && last.ended())
 	}
 }
 

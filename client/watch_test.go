@@ -212,3 +212,58 @@ func TestAWatchStaysWhileItsFirstStatesComeSlowly(t *testing.T) {
 		}
 	}
 }
+
+// Its proxy stands still for a while, and then counts on as if nothing had happened.
+func TestAWatchIsLiveOnlyUnderALease(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		freeze time.Duration
+		want   string
+	}{
+		"a freeze that outlasts every lease": {2500 * time.Millisecond, "1 stale 2 3 live"},
+		"one that leaves them too short":     {1100 * time.Millisecond, "1 stale 2 live stale live stale"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const object = "event: object\ndata: {\"key\":\"k\",\"version\":%d,\"value\":%[1]d}\n\n"
+			var streams atomic.Int32
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				say := func(pause time.Duration, format string, args ...any) {
+					_, _ = fmt.Fprintf(w, format, args...)
+					_ = http.NewResponseController(w).Flush()
+					time.Sleep(pause)
+				}
+				if streams.Add(1) > 1 || r.URL.Query().Get("lease") != "true" {
+					say(0, object, 3)
+					return
+				}
+				say(c.freeze, object+": 0 500\n\n", 1)
+				say(0, object, 2)
+				for thawed := time.Now(); r.Context().Err() == nil; {
+					age := time.Since(thawed).Milliseconds()
+					say(time.Second, ": %d %d\n\n", age, age+1600)
+				}
+			}))
+			defer server.Close()
+			fletch, err := client.New(client.Config{URLs: []string{server.URL}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var got []string
+			for e, err := range fletch.Watch(ctx, "k") {
+				if err != nil {
+					t.Fatal(err)
+				}
+				got = append(got, cmp.Or(string(e.Value), string(e.Kind)))
+				if streams.Load() > 1 && e.Kind == client.Live {
+					break
+				}
+			}
+			if all := strings.Join(got, " "); !strings.HasPrefix(all, c.want) || !strings.HasSuffix(all, "3 live") {
+				t.Errorf("got %s, want %s and then a new stream", all, c.want)
+			}
+		})
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -181,13 +183,13 @@ func frozenNow(wallToo bool) func(*Run) {
 }
 
 // frozenWatch is bug 161. A watcher's proxy is frozen and cut off while her key is written. After the thaw it must
-// say stale at once. In the control its clocks run on.
+// say stale at once, unless its wall clock stood still too. Her lease must have ended in any case. In the control its clocks run on.
 func frozenWatch(wallToo bool) func(*Run) {
 	return func(r *Run) {
 		c := r.start(withClocks(4, 2))
 		c.write(seat, 0)
 		p := c.In("frankfurt")[1]
-		conn := r.hold(p, rig.Request{Path: "/v1/watch?key=" + seat})
+		conn := r.hold(p, rig.Request{Path: "/v1/watch?lease=true&key=" + seat})
 		var mu sync.Mutex
 		var text []byte
 		heard := func() string {
@@ -204,6 +206,7 @@ func frozenWatch(wallToo bool) func(*Run) {
 			}
 		}()
 		r.need(r.until(failover, func() bool { return strings.Contains(heard(), "event: object") }), "the watch did not begin")
+		began := time.Now() // no earlier than the stream, so her leases err long
 		r.sleep(time.Second)
 		thaw := p.Resume
 		if r.Control {
@@ -213,17 +216,38 @@ func frozenWatch(wallToo bool) func(*Run) {
 		}
 		c.Cut(p)
 		c.write(seat, 1)
+		written := time.Now()
 		r.sleep(5 * time.Second)
 		r.need(!strings.Contains(heard(), "event: stale"), "the key was stale before the thaw")
 		thaw()
 		thawed := time.Now()
 		r.until(failover, func() bool { return strings.Contains(heard(), "event: stale") })
 		late := time.Since(thawed)
+		liveText, _, _ := strings.Cut(heard(), "event: stale")
+		outlasts := began.Add(longestLease(liveText)).Sub(written)
 		for _, promise := range []string{"WATCH-4", "BRIEF-7"} {
+			r.need(outlasts <= 2*time.Second || !r.machineWasSlow(), "the machine was too slow to judge %s", promise)
+			r.Check(promise, outlasts <= 2*time.Second, "a lease kept a key live for %v after a write that it lacked", outlasts)
+			if wallToo && !r.Control {
+				continue
+			}
 			r.need(late < 900*time.Millisecond || !r.machineWasSlow(), "the machine was too slow to judge %s", promise)
 			r.Check(promise, late < 900*time.Millisecond, "for %v after a thaw, a key was live that lacked a write of 5 s before", late)
 		}
 	}
+}
+
+// longestLease is the latest age of a stream until which its heartbeats let a key be live. One that names none sets no limit.
+func longestLease(stream string) time.Duration {
+	longest := 2 * time.Second
+	for _, heartbeat := range regexp.MustCompile(`(?m)^: \d+(?: (\d+))?$`).FindAllStringSubmatch(stream, -1) {
+		ms, err := strconv.Atoi(heartbeat[1])
+		if err != nil {
+			return time.Hour
+		}
+		longest = max(longest, time.Duration(ms)*time.Millisecond)
+	}
+	return longest
 }
 
 // tokenExpires is bug 219. A token expires while a proxy is paused, and its replicas are replaced.

@@ -46,6 +46,23 @@ class Watches(Case):
         cut_off = self.proxy(stream(state(1), ("stale", {"key": "k"}), then=heartbeats))
         self.expect([cut_off, self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)
 
+    def test_it_is_live_only_under_a_lease_though_its_proxy_stood_still_unawares(self):
+        def frozen(request):
+            request.close_connection = True
+            request.wfile.write(b": 0 500\n\n")
+            time.sleep(2.5)
+            with contextlib.suppress(OSError):
+                for age in range(0, 60_000, 200):
+                    request.wfile.write(b": %d %d\n\n" % (age, age + 1500))
+                    time.sleep(0.2)
+
+        with self.client(self.proxy(stream(state(1), then=frozen)), self.proxy(stream(state(2)))).watch(["k"]) as watch:
+            self.assertEqual(next(watch), seen(1))
+            began = time.monotonic()
+            self.assertEqual(next(watch), STALE)
+            self.assertLess(time.monotonic() - began, 2)
+            self.assertEqual(list(islice(watch, 2)), [seen(2), LIVE])
+
     def test_it_is_stale_while_its_heartbeats_alone_are_late(self):
         def crawl(request):
             request.close_connection = True
@@ -77,7 +94,7 @@ class Watches(Case):
             self.assertEqual(next(watch), seen(2))
 
     @mock.patch("fletch._watch.FIRST_PATIENCE", 0.01)
-    @mock.patch("fletch._watch._Pulse.old", True)
+    @mock.patch("fletch._watch.Lease.ended", True)
     def test_it_stays_while_its_first_states_come_slowly(self):
         def drip(request):
             request.close_connection = True

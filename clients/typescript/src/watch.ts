@@ -1,12 +1,11 @@
 import { parseProblem } from "./attempt.js";
 import { fetchAndSetClock } from "./clock.js";
 import { FletchError, type Problem } from "./error.js";
+import { Lease, silenceMs } from "./lease.js";
 import { backoff, permanent } from "./operation.js";
 import { choose, lose, type Losses, type Proxy } from "./proxies.js";
 import { lacksToken, noToken, type Tokens } from "./token.js";
 
-/** How long a stream may be silent, and how old its last heartbeat may be. A proxy sends one every second. */
-const silenceMs = 3_000;
 /** So long without a heartbeat shows that it was not at hand, so that it is not the caller who made it late. */
 const realWaitMs = 100;
 /**
@@ -34,22 +33,6 @@ interface WatchedKey {
   doubted: boolean;
 }
 
-/** Dates a stream's last heartbeat on our clock, by when it would have come if nothing had held it up. */
-class Pulse {
-  #ageMs = 0;
-  #at = performance.now();
-
-  /** Allows for a proxy's clock that is slower than ours by a thousandth. */
-  beat(ageMs: number): void {
-    this.#at = Math.min(this.#at + (ageMs - this.#ageMs) * 1.001, performance.now());
-    this.#ageMs = ageMs;
-  }
-
-  get old(): boolean {
-    return performance.now() - this.#at > silenceMs;
-  }
-}
-
 interface End {
   problem: Problem;
 }
@@ -70,8 +53,10 @@ export class Watch<T> {
   /** When the present stream last completed an event or a heartbeat. */
   #heardAt = -Infinity;
   #patienceMs = firstPatienceMs;
-  /** Set from an event that was seconds old when it was read, or such a heartbeat that was waited for, until a fresh heartbeat. */
+  /** Set from an event or a wait beyond the end of the lease, until a heartbeat renews that. */
   #behind = false;
+  /** Set from then until a heartbeat comes on time. A proxy's clock that has stood still makes all later leases of the stream shorter. */
+  #lagging = false;
   /** When its patience with the present stream ends, if it has a reason to leave. */
   #leaveAt = Infinity;
 
@@ -171,23 +156,23 @@ export class Watch<T> {
 
   async *#read(next: () => Promise<{ value?: Uint8Array }>): AsyncGenerator<WatchEvent<T>> {
     for (const key of this.#keys.values()) Object.assign(key, { mentioned: false, stated: false, doubted: false });
-    this.#behind = false;
-    const pulse = new Pulse();
+    this.#behind = this.#lagging = false;
+    const lease = new Lease();
     const decoder = new TextDecoder();
     let text = "";
     this.#leaveAt = Infinity;
-    for (let chunk = await next(); chunk.value; chunk = await next()) {
+    for (let chunk = yield* this.#await(next(), lease); chunk.value; chunk = yield* this.#await(next(), lease)) {
       const blocks = (text + decoder.decode(chunk.value, { stream: true })).split("\n\n");
       text = blocks.pop() ?? "";
       for (const block of blocks) {
-        yield* this.#take(block, pulse);
+        yield* this.#take(block, lease);
         this.#heardAt = performance.now();
       }
       // An event that trickles in holds up all that follows. It is read to its end, or a slow link would get none.
-      if (text.startsWith("event") && pulse.old) yield* this.#setBehind(true);
+      if (text.startsWith("event") && lease.ended) yield* this.#setBehind(true);
       if (blocks.length === 0) continue;
       // A new stream sheds a backlog even at the same proxy.
-      if (!this.#behind && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
+      if (!this.#behind && !this.#lagging && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
         this.#leaveAt = Infinity;
       } else if (this.#leaveAt === Infinity) {
         this.#leaveAt = performance.now() + this.#patienceMs * (1 + Math.random() / 2);
@@ -198,11 +183,19 @@ export class Watch<T> {
     }
   }
 
-  *#take(block: string, pulse: Pulse): Generator<WatchEvent<T>> {
-    if (/^: \d+$/.test(block)) {
-      pulse.beat(Number(block.slice(2)));
+  /** Waits for a read, and says "stale" if the lease ends meanwhile. */
+  async *#await<R>(read: Promise<R>, lease: Lease): AsyncGenerator<WatchEvent<T>, R> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const lapsed = new Promise<true>((resolve) => (timer = setTimeout(resolve, lease.ended ? realWaitMs : lease.leftMs, true)));
+    if (await Promise.race([read.then(() => false), lapsed]).finally(() => clearTimeout(timer))) yield* this.#setBehind(true);
+    return await read;
+  }
+
+  *#take(block: string, lease: Lease): Generator<WatchEvent<T>> {
+    if (lease.renew(block)) {
+      this.#lagging = (this.#lagging || this.#behind) && lease.late;
       const waited = performance.now() - this.#heardAt > realWaitMs; // or a slow caller would be told stale and live for ever
-      yield* this.#setBehind((this.#behind || waited) && pulse.old);
+      yield* this.#setBehind((this.#behind || waited) && lease.ended);
       return;
     }
     const [, type, data] = /^event: (object|stale|live)\ndata: (.*)$/s.exec(block) ?? [];
@@ -210,7 +203,7 @@ export class Watch<T> {
     const state = this.#decode(data) as { key: string; version: number; value?: T };
     const key = this.#keys.get(state.key);
     if (!key) return;
-    if (pulse.old) yield* this.#setBehind(true);
+    if (lease.ended) yield* this.#setBehind(true);
     key.mentioned = true;
     if (type === "object" && !key.stated) {
       // A new stream would begin with the same keys again, and might never get to the last.
@@ -247,7 +240,7 @@ export class Watch<T> {
 
 /** Leaves unescaped what may be, since the line of a request is limited. */
 function watchPath(keys: string[]): string {
-  return `/v1/watch?${keys.map((key) => `key=${encodeURIComponent(key).replace(/%2F|%3A|%40/g, decodeURIComponent)}`).join("&")}`;
+  return `/v1/watch?lease=true&${keys.map((key) => `key=${encodeURIComponent(key).replace(/%2F|%3A|%40/g, decodeURIComponent)}`).join("&")}`;
 }
 
 function sleep(ms: number, signal?: AbortSignal): Promise<void> {

@@ -60,6 +60,19 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
     assert.deepEqual(await watch(t, 4, sends(object(1)), sends(object(2))), ["é1", "stale", "é2", "live"]);
   });
 
+  test("is live only under a lease, though its proxy stood still unawares", async (t) => {
+    const frozen: Step = (response) => {
+      response.write(`${object(1)}: 0 500\n\n`);
+      const thawed = performance.now() + 2_500;
+      const beat = setInterval(() => {
+        const age = Math.round(performance.now() - thawed);
+        if (age > 0) response.write(`: ${age} ${age + 1_500}\n\n${object(9)}`);
+      }, 200);
+      response.on("close", () => clearInterval(beat));
+    };
+    assert.deepEqual(await watch(t, 5, frozen, sends(object(10))), ["é1", "stale", "é9", "é10", "live"]);
+  });
+
   test("leaves a proxy at which a key stays stale", async (t) => {
     const cutOff: Step = (response) => {
       response.write(object(1) + stale);

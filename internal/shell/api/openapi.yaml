@@ -267,6 +267,12 @@ paths:
           in: query
           required: true
           schema: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Key"}}
+        - name: lease
+          in: query
+          description: |
+            Adds to each comment the stream's age until which its keys may be shown as live (`: 1003 2750`). Count towards that on your own
+            clock, from the arrival of the answer's head. Until the first comment it is 2000. No pause or freeze of the proxy can then keep an old state live.
+          schema: {type: boolean}
       responses:
         "200":
           description: Server-sent events, until the connection closes.

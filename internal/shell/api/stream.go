@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -9,6 +10,8 @@ import (
 
 const (
 	heartbeatEvery = time.Second
+	// A lease is renewed out of turn once it has less than renewBefore left, if that adds leastRenewal to it.
+	renewBefore, leastRenewal = 600 * time.Millisecond, 100 * time.Millisecond
 	// writeBytes is the most that one write has, and so the most that a connection keeps.
 	writeBytes = 8 << 10
 	// turnBytes is about the most that a stream is sent before the next has its turn.
@@ -28,6 +31,10 @@ type stream struct {
 	first int
 	// rest is the end of an event that has been begun.
 	rest []byte
+
+	// leased is set if its client has asked for leases, and leaseEnds is when the latest ends. See watch.LiveFor.
+	leased    bool
+	leaseEnds time.Duration
 
 	// perRequest is how much of its user's rate one request takes. It is 0 for a service token.
 	perRequest time.Duration
@@ -75,11 +82,10 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 			count.writes++
 		}
 		if s.owesHeartbeat(len(b), now) {
-			b = appendHeartbeat(b, now-s.began)
-			s.beatAt = now
+			b = s.appendHeartbeat(b, now, s.lease(now))
 		}
 		if len(b) == 0 {
-			s.wakeAt = s.nextEvent()
+			s.wakeAt = s.nextEvent(now)
 			return false, nil
 		}
 		s.tookAt = now
@@ -96,10 +102,35 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 // owesHeartbeat reports whether one should follow the bytes that fill has given. A heartbeat says that
 // all has been told, so it never follows a full write. It comes early if that saves it a write of its own.
 func (s *stream) owesHeartbeat(filled int, now time.Duration) bool {
-	if filled == 0 {
+	switch {
+	case filled >= writeBytes:
+		return false
+	case s.leased && now >= s.leaseEnds-renewBefore && s.lease(now) >= s.leaseEnds+leastRenewal:
+		return true
+	case filled == 0:
 		return now-s.beatAt >= heartbeatEvery
 	}
-	return filled < writeBytes && now-s.beatAt >= heartbeatEvery/2
+	return now-s.beatAt >= heartbeatEvery/2
+}
+
+// lease is until when its client may take its keys for live, once all has been told.
+func (s *stream) lease(now time.Duration) time.Duration {
+	until := now + watch.LiveFor
+	for i := range s.keys {
+		until = s.keys[i].cursor.Lease(&s.keys[i].topic.shown, until)
+	}
+	return until
+}
+
+// appendHeartbeat appends a comment with the stream's age in milliseconds. By it a client can tell a quiet stream
+// from a dead one, and news from what has been waiting in buffers. The age at which its lease ends may follow.
+func (s *stream) appendHeartbeat(b []byte, now, leaseEnds time.Duration) []byte {
+	s.beatAt, s.leaseEnds = now, leaseEnds
+	b = strconv.AppendInt(append(b, ": "...), (now - s.began).Milliseconds(), 10)
+	if s.leased {
+		b = strconv.AppendInt(append(b, ' '), max(leaseEnds-s.began, 0).Milliseconds(), 10)
+	}
+	return append(b, "\n\n"...)
 }
 
 // fill appends events, up to about writeBytes.
@@ -121,6 +152,9 @@ func (s *stream) fill(b []byte, now time.Duration, count *tally) []byte {
 			b = appendNotice(b, "stale", w.topic.key)
 			count.stales++
 		case watch.Live:
+			if until := w.cursor.Lease(&w.topic.shown, s.leaseEnds); s.leased && until < s.leaseEnds { // it was granted without this key
+				b = s.appendHeartbeat(b, now, until)
+			}
 			b = appendNotice(b, "live", w.topic.key)
 		}
 		idle = 0
@@ -139,8 +173,11 @@ func (s *stream) resume(b []byte) []byte {
 	return b
 }
 
-func (s *stream) nextEvent() time.Duration {
+func (s *stream) nextEvent(now time.Duration) time.Duration {
 	next := s.beatAt + heartbeatEvery
+	if renewAt := s.leaseEnds - renewBefore; s.leased && renewAt > now { // after that, only news can renew it
+		next = min(next, renewAt)
+	}
 	for i := range s.keys {
 		if at, needed := s.keys[i].cursor.Wake(&s.keys[i].topic.shown); needed {
 			next = min(next, at)

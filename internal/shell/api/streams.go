@@ -67,6 +67,7 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 	now := monotonic.Mono()
 	s := &stream{conn: x.conn, owner: x.credential().owner(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
 	s.perRequest = x.perRequest()
+	s.leased, s.leaseEnds = x.query("lease") == "true", now+watch.LiveFor
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if p := ss.quotas.check(s.owner, x.identity != nil, keys, ss.topics); p != nil {

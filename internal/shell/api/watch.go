@@ -2,8 +2,6 @@ package api
 
 import (
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
@@ -53,12 +51,6 @@ func (x *exchange) watchedKeys() (keys []object.Key, p *problem) {
 
 // Publish takes the core's news for watchers. It does not wait for any of them.
 func (s *Server) Publish(copies []watch.Copy) { s.streams.publish(copies) }
-
-// appendHeartbeat appends a comment with the stream's age in milliseconds. By it a client can tell
-// a quiet stream from a dead one, and news from what has been waiting in buffers.
-func appendHeartbeat(b []byte, age time.Duration) []byte {
-	return append(strconv.AppendInt(append(b, ": "...), age.Milliseconds(), 10), "\n\n"...)
-}
 
 func encodeObject(c *watch.Copy) []byte {
 	b := append(make([]byte, 0, len(c.Key)+len(c.Value)+80), "event: object\ndata: "...)

@@ -1,0 +1,42 @@
+/** How long a stream may be silent. A proxy sends a heartbeat every second. */
+export const silenceMs = 3_000;
+/** This lasts from the head of a stream to its first heartbeat. */
+const firstLeaseMs = 2_000;
+/** How long after its time a heartbeat counts as late. */
+const lateByMs = 300;
+
+/**
+ * How long a stream's keys may be shown as live. The proxy names an age of the stream, and we count
+ * towards it on our own clock. So a proxy that stands still, even unawares, cannot keep an old state live.
+ */
+export class Lease {
+  /** The stream's age at the last heartbeat, and when that would have come if nothing had held it up. */
+  #ageMs = 0;
+  #at = performance.now();
+  #ends = this.#at + firstLeaseMs;
+  /** Whether something did hold it up. */
+  late = false;
+
+  /**
+   * Takes a block of the stream, and reports whether it was a heartbeat. It allows for a proxy's clock that is
+   * slower than ours by a thousandth. A proxy from before cluster version 2 names no end.
+   */
+  renew(block: string): boolean {
+    const [, age, end] = /^: (\d+)(?: (\d+))?$/.exec(block) ?? [];
+    if (age === undefined) return false;
+    const now = performance.now();
+    this.#at = Math.min(this.#at + (Number(age) - this.#ageMs) * 1.001, now);
+    this.#ageMs = Number(age);
+    this.late = end !== undefined && now - this.#at > lateByMs;
+    this.#ends = this.#at + (end === undefined ? silenceMs : Number(end) - this.#ageMs);
+    return true;
+  }
+
+  get leftMs(): number {
+    return this.#ends - performance.now();
+  }
+
+  get ended(): boolean {
+    return this.leftMs < 0;
+  }
+}
