@@ -7,11 +7,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/library"
 )
 
@@ -85,9 +87,27 @@ func newDeploy() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		noteAbsentModules(ctx, c, out, module.Name, string(source))
 		return out.line(module, "%s is at version %d", module.Name, module.Version)
 	})
 	return cmd
+}
+
+// noteAbsentModules tells of the names that the cluster could not check. The deploy has succeeded, whatever goes wrong here.
+func noteAbsentModules(ctx context.Context, c *client.Client, out *printer, name, source string) {
+	compiled, err := procedure.Compile(name, source)
+	if err != nil || !slices.ContainsFunc(compiled.Targets(), func(t procedure.Target) bool { return t.Module() != name }) {
+		return
+	}
+	deployed, err := c.Modules(ctx, false)
+	if err != nil {
+		return
+	}
+	for _, target := range compiled.Targets() {
+		if target.Module() != name && !slices.ContainsFunc(deployed, func(m client.ModuleInfo) bool { return m.Name == target.Module() }) {
+			out.note("%s schedules %s, which will fail while no module %s is deployed.", target.Pos, target.Name, target.Module())
+		}
+	}
 }
 
 func moduleName(path string) string { return strings.TrimSuffix(filepath.Base(path), ".star") }

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"encoding/xml"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -167,4 +170,29 @@ func TestWhatAClusterRefusesIsNotMended(t *testing.T) {
 func TestTryShowsWhatIsPrintedAndAStack(t *testing.T) {
 	inFolder(t, "src/m.v2.star", "def _half(n):\n    return n // 0\n\ndef f(objects, args):\n    print('args:', args)\n    return _half(args)\n")
 	expectLine(t, "try src/m.v2.star f -r k -a 4 --module m", 4, "src/m.v2.star:5: args: 4\n", "src/m.v2.star:6: in f\n    return _half(args)\nsrc/m.v2.star:2: in _half")
+}
+
+func TestAMissingProcedureIsFoundWithoutRunningItsLine(t *testing.T) {
+	const source = "def f(objects, args, ctx):\n    if args:\n        ctx.later(0, 'a.expier', write = ['k'])\n"
+	inFolder(t, "a.star", source, "a_test.star", "def test_x(t): pass", "b.star", source, "other.star", "def expire(objects, args): pass",
+		"b_test.star", "def test_x(t):\n    t.deploy('other.star', module = 'a')\n    t.deploy('b.star')\n")
+	expectLine(t, "try a.star f -r k", 1, "a.star:3:22: later: module a has no procedure expier")
+	expectLine(t, "test", 1, "cannot be deployed: a.star:3:22", "b_test.star:3: in test_x", "deploy that first")
+}
+
+func TestADeployNotesTheModulesThatItNamesAndTheClusterLacks(t *testing.T) {
+	inFolder(t, "a.star", "def f(objects, args, ctx):\n    ctx.later(0, 'a.f')\n    ctx.later(0, 'there.f')\n    ctx.later(0, 'shpo.f')\n")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"module":"a","version":1,"modules":[{"module":"there"}]}`)
+	}))
+	defer server.Close()
+	t.Setenv("FLETCH_TOKEN", "secret")
+	var notes bytes.Buffer
+	root := newRoot()
+	root.SetArgs([]string{"deploy", "a.star", "--url", server.URL})
+	root.SetOut(io.Discard)
+	root.SetErr(&notes)
+	if err := root.ExecuteContext(t.Context()); err != nil || notes.String() != "a.star:4:18 schedules shpo.f, which will fail while no module shpo is deployed.\n" {
+		t.Errorf("%v, with the notes %q", err, &notes)
+	}
 }

@@ -79,7 +79,9 @@ func (f *tryFlags) try(out *printer, path, function string) (*trial, error) {
 		return nil, fmt.Errorf("%s has no procedure %q", path, function)
 	}
 	cluster := offline.New(object.Millis(time.Now().UnixMilli()))
-	cluster.Deploy(module)
+	if err := cluster.Deploy(module); err != nil {
+		return nil, err
+	}
 	objects, err := f.fill(out.cmd, cluster)
 	if err != nil {
 		return nil, err

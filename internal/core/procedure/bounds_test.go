@@ -131,7 +131,7 @@ func TestNoModuleTakesSecondsToBeRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			used := processorTime(t)
-			allocated := allocatedBy(func() { _ = Check("m", source, used) })
+			allocated := allocatedBy(func() { _, _ = Check("m", source, used) })
 			if took := used(); took > 5*maxCompileTime || allocated > maxAllocated {
 				t.Errorf("checking %d bytes took %v and %d MiB", len(source), took.Round(time.Millisecond), allocated>>20)
 			}

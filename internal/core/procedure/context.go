@@ -162,11 +162,11 @@ func delayOf(seconds starlark.Value) (object.Millis, error) {
 
 // callOf can tell only of this module whether it has a procedure. Another may be deployed by the time the call is due.
 func (c *context) callOf(name string, arguments starlark.Value) (*object.Call, error) {
-	module, function, _ := strings.Cut(name, ".")
-	switch {
-	case !isName(module) || !isName(function):
-		return nil, fmt.Errorf("a procedure is named like module.function, not %.80q", name)
-	case module == c.op.Call.Module && c.machine.procedures[function] == nil:
+	module, function, err := splitName(name)
+	if err != nil {
+		return nil, err
+	}
+	if module == c.op.Call.Module && c.machine.procedures[function] == nil {
 		return nil, fmt.Errorf("module %s has no procedure %s", module, function)
 	}
 	call := &object.Call{Module: strings.Clone(module), Function: strings.Clone(function)}
@@ -179,6 +179,14 @@ func (c *context) callOf(name string, arguments starlark.Value) (*object.Call, e
 	}
 	call.Args = encoded
 	return call, nil
+}
+
+func splitName(name string) (module, function string, err error) {
+	module, function, _ = strings.Cut(name, ".")
+	if !isName(module) || !isName(function) {
+		return "", "", fmt.Errorf("a procedure is named like module.function, not %.80q", name)
+	}
+	return module, function, nil
 }
 
 func isName(s string) bool {

@@ -67,7 +67,7 @@ func TestALowLimitBoundsTheStepsToo(t *testing.T) {
 
 func TestAModuleThatIsSlowToCompileIsNotDeployed(t *testing.T) {
 	for took, allowed := range map[time.Duration]bool{maxCompileTime: true, 2 * maxCompileTime: false} {
-		if err := Check("m", define("pass"), ticking(func(int) time.Duration { return took })); (err == nil) != allowed {
+		if _, err := Check("m", define("pass"), ticking(func(int) time.Duration { return took })); (err == nil) != allowed {
 			t.Errorf("after %v: %v", took, err)
 		}
 	}

@@ -58,16 +58,14 @@ func (t *Trace) stopped(err error) {
 // printer keeps what a traced call prints. Printing costs a call nothing, as on a proxy, so it has a meter of its own.
 type printer struct {
 	trace *Trace
-	meter meter
+	meter *meter
 }
 
 func (t *Trace) printer() *printer {
 	if t == nil {
 		return nil
 	}
-	p := &printer{trace: t}
-	p.meter.reset(0, nil, MaxTime)
-	return p
+	return &printer{trace: t, meter: newMeter()}
 }
 
 // print never fails, whatever its arguments.

@@ -373,7 +373,8 @@ paths:
       summary: Deploy a module of procedures (scope admin)
       description: |
         Calls that start after the answer run the new code or wait for it, on every proxy that was reachable.
-        A source with no procedures and no rules, such as an empty one, is refused.
+        A source with no procedures and no rules, such as an empty one, is refused. So is one that gives `ctx.later`
+        the literal name of a procedure which it lacks itself, or which another deployed module lacks.
       parameters:
         - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
       requestBody:

@@ -113,3 +113,31 @@ func TestARollbackFromAnotherVersionChangesNothing(t *testing.T) {
 		t.Errorf("a rollback from the deployed version gives %+v, %v", module, err)
 	}
 }
+
+func TestADeployThatNamesAMissingProcedureIsRefused(t *testing.T) {
+	h := start(t, Config{})
+	deploy := func(module, target string, headers ...string) reply {
+		source := "def f(objects, args, ctx):\n    ctx.later(0, '" + target + "', write = ['k'])\n"
+		return h.send("PUT /v1/procedures/"+module, source, append(headers, "Content-Type: text/plain")...)
+	}
+	h.expect(deploy("a", "a.g"), 400, "a.star:2:18: later: module a has no procedure g")
+	h.expect(deploy("a", "counter.ad"), 400, "module counter has no procedure ad")
+	h.expectUntouched()
+
+	// Two modules that name each other.
+	id := "Idempotency-Key: " + client.NewID()
+	h.expect(deploy("a", "b.f", id), 200, `"version":1`)
+	remembering := h.Atlas().Edit()
+	remembering.Applied = []atlas.AppliedCommand{{ID: h.commands[0].ID}}
+	h.atlas.Store(remembering)
+	h.expect(deploy("b", "a.f"), 200, `"version":1`)
+
+	// What has run is neither refused when it is repeated, nor kept from coming back.
+	h.expect(h.send("PUT /v1/procedures/b", "def g(objects, args): pass", "Content-Type: text/plain"), 200, "")
+	h.expect(deploy("a", "b.f", id), 200, `"version":1`)
+	h.expect(deploy("a", "b.f"), 400, "deploy that first")
+	h.expect(deploy("a", "b.g"), 200, `"version":2`)
+	h.expect(h.send("POST /v1/procedures/a/rollback?to=1", ""), 200, `"version":3`)
+	h.expect(h.send("DELETE /v1/procedures/b", ""), 200, "")
+	h.expect(deploy("a", "b.h"), 200, `"version":4`)
+}

@@ -66,6 +66,15 @@ func (s *ruleSet) declaredBy(module *atlas.Module) declarations {
 	return declarations{compiled.Rules(), compiled.Procedures(), compiled.Priorities()}
 }
 
+// proceduresOf lists those of a module that is deployed.
+func (s *ruleSet) proceduresOf(module string) (procedures []string, found bool) {
+	at := slices.IndexFunc(s.atlas.Modules, func(m atlas.Module) bool { return m.Name == module && !m.Removed() })
+	if at < 0 {
+		return nil, false
+	}
+	return s.modules[at].procedures, true
+}
+
 // mayRead asks every module, since keys belong to none.
 func (s *ruleSet) mayRead(user *object.User, keys ...object.Key) *problem {
 	for _, key := range keys {

@@ -37,11 +37,13 @@ func FromLibrary(name string) (*Module, error) {
 }
 
 func compile(name, source, path string) (*Module, error) {
-	if err := api.CheckModule(name, source); err != nil {
+	compiled, err := api.CheckModule(name, source)
+	if err != nil {
 		return nil, err
 	}
-	compiled, err := procedure.Compile(name, source)
-	return &Module{Module: compiled, Name: name, path: path}, err
+	// What it lacks itself is reported once, and not by each test that deploys it.
+	module := &Module{Module: compiled, Name: name, path: path}
+	return module, New(0).Deploy(module)
 }
 
 // locate gives the frames of a trace the paths of their files.

@@ -40,8 +40,19 @@ func New(now object.Millis) *Cluster {
 	return &Cluster{Now: now, modules: map[string]*Module{}, objects: map[object.Key]*object.Object{}}
 }
 
-// Deploy adds a module, or replaces it.
-func (c *Cluster) Deploy(module *Module) { c.modules[module.Name] = module }
+// Deploy adds a module or replaces it, unless it names a procedure that is known to be missing.
+func (c *Cluster) Deploy(module *Module) error {
+	err := module.CheckTargets(func(name string) ([]string, bool) {
+		if other := c.modules[name]; other != nil {
+			return other.Procedures(), true
+		}
+		return nil, false
+	})
+	if err == nil {
+		c.modules[module.Name] = module
+	}
+	return err
+}
 
 // Module is nil if there is none of that name.
 func (c *Cluster) Module(name string) *Module { return c.modules[name] }

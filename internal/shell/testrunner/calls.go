@@ -99,8 +99,7 @@ func (t *test) deploy(a arguments) (starlark.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.cluster.Deploy(m)
-	return starlark.None, nil
+	return starlark.None, t.cluster.Deploy(m)
 }
 
 func (t *test) call(a arguments) (starlark.Value, error) {

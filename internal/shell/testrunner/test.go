@@ -68,7 +68,9 @@ func (t *test) play(name string) error {
 	defer done()
 	t.thread = thread
 	if t.file.subject != nil {
-		t.cluster.Deploy(t.file.subject)
+		if err := t.cluster.Deploy(t.file.subject); err != nil {
+			return err
+		}
 	}
 	if setup := t.file.globals["setup"]; setup != nil {
 		if _, err := starlark.Call(thread, setup, starlark.Tuple{t}, nil); err != nil {

@@ -1,0 +1,104 @@
+package procedure
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.starlark.net/resolve"
+	"go.starlark.net/syntax"
+)
+
+// Target is a procedure that a source names for ctx.later, by a literal or by a global that is one.
+// A name that the code computes is known only when it runs.
+type Target struct {
+	Name string
+	Pos  syntax.Position
+}
+
+// Module is the name of the target's module.
+func (t Target) Module() string {
+	module, _, _ := strings.Cut(t.Name, ".")
+	return module
+}
+
+// Targets lists those of a module, in the order of its source.
+func (m *Module) Targets() []Target { return m.targets() }
+
+// CheckTargets reports a target that is known to be missing: from this module, or from another that is deployed.
+// Deployed returns that one's procedures. A module that is absent may be deployed next, or be optional.
+//
+// This is no part of Compile, since a module that is stored must go on running whatever becomes of the others.
+func (m *Module) CheckTargets(deployed func(module string) (procedures []string, found bool)) error {
+	for _, target := range m.targets() {
+		module, function, err := splitName(target.Name)
+		if err != nil {
+			return fmt.Errorf("%s: later: %w", target.Pos, err)
+		}
+		if module == m.name {
+			if !m.Has(function) {
+				return fmt.Errorf("%s: later: module %s has no procedure %s", target.Pos, module, function)
+			}
+		} else if procedures, found := deployed(module); found && !slices.Contains(procedures, function) {
+			return fmt.Errorf("%s: later: module %s has no procedure %s; if it is to get one, deploy that first", target.Pos, module, function)
+		}
+	}
+	return nil
+}
+
+// findTargets takes a source that compiles. It parses that again, since instrument hides the calls.
+func findTargets(file, source string) (targets []Target) {
+	tree, err := Dialect.Parse(file, source, 0)
+	if always := func(string) bool { return true }; err != nil || resolve.File(tree, always, always) != nil {
+		return nil
+	}
+	constants := map[*resolve.Binding]*syntax.Literal{}
+	for _, stmt := range tree.Stmts {
+		if s, is := stmt.(*syntax.AssignStmt); is {
+			global, isName := s.LHS.(*syntax.Ident)
+			if literal, isLiteral := unparen(s.RHS).(*syntax.Literal); isName && isLiteral {
+				constants[global.Binding.(*resolve.Binding)] = literal
+			}
+		}
+	}
+	syntax.Walk(tree, func(node syntax.Node) bool {
+		if call, is := node.(*syntax.CallExpr); is {
+			targets = appendTargets(targets, scheduledBy(call), constants)
+		}
+		return true
+	})
+	return targets
+}
+
+// scheduledBy returns the argument that names a procedure, if a call is of ctx.later. Nothing else has such a method.
+func scheduledBy(call *syntax.CallExpr) syntax.Expr {
+	if method, is := unparen(call.Fn).(*syntax.DotExpr); !is || method.Name.Name != "later" {
+		return nil
+	}
+	for i, arg := range call.Args {
+		if named, is := arg.(*syntax.BinaryExpr); is && named.Op == syntax.EQ {
+			if named.X.(*syntax.Ident).Name == "procedure" {
+				return named.Y
+			}
+		} else if i == 1 {
+			return arg
+		}
+	}
+	return nil
+}
+
+func appendTargets(targets []Target, name syntax.Expr, constants map[*resolve.Binding]*syntax.Literal) []Target {
+	var literal *syntax.Literal
+	switch e := unparen(name).(type) {
+	case *syntax.CondExpr:
+		return appendTargets(appendTargets(targets, e.True, constants), e.False, constants)
+	case *syntax.Ident:
+		literal = constants[e.Binding.(*resolve.Binding)]
+	case *syntax.Literal:
+		literal = e
+	}
+	if literal == nil || literal.Token != syntax.STRING {
+		return targets
+	}
+	return append(targets, Target{Name: literal.Value.(string), Pos: literal.TokenPos})
+}
