@@ -37,15 +37,37 @@ test test-all:
 $(MODULE_TESTS): test-%:
 	go test -C $* -parallel $(TEST_PARALLEL) $(TEST_FLAGS) ./...
 
+# CI runs test-all in parts, each on processors of its own: test-client, test-lab and these three.
+# The simulated packages start no process and wait for no real time, so they can make do with time that is left over.
+SIMULATED := /internal/core/|/internal/sim|/library|/test/story
+.PHONY: test-simulated test-e2e test-rest
+
+# $(call packages,MODULE,FILTER) lists the packages of a module that pass a filter, such as grep.
+packages = $(patsubst github.com/halden-market/fletch/$(filter-out ./,$(1)/)%,./%,$(shell go list -C $(1) ./... | $(2)))
+test_some = $(foreach module,. test,go test -C $(module) -parallel $(TEST_PARALLEL) $(TEST_FLAGS) $(call packages,$(module),$(1)) || status=1; ) exit $${status:-0}
+
+test-simulated:
+	@$(call test_some,grep -E '$(SIMULATED)')
+
+test-e2e:
+	go test -C test/e2e -parallel $(TEST_PARALLEL) $(TEST_FLAGS) -v
+
+test-rest:
+	@$(call test_some,grep -vE '$(SIMULATED)|/test/e2e$$')
+
 RACES := $(addprefix race-,$(MODULES))
-.PHONY: race-stories race-modules $(RACES) slow quiet root
+.PHONY: race-stories race-modules race-shell $(RACES)
 
 race: race-modules race-stories
 race-modules: $(RACES)
 
 # The timeout only ends a hang. The simulator's package has taken 20 minutes on a busy machine.
 $(RACES): race-%:
-	go test -C $* -race -timeout 40m $$(go list -C $* ./... | grep -v /test/story$$)
+	go test -C $* -race -timeout 40m $(call packages,$*,grep -v '/test/story$$')
+
+# The part of race-. that has goroutines, and is quick.
+race-shell:
+	go test -race -timeout 40m ./internal/shell/...
 
 # The race detector makes the stories many times slower. Fixed parts would be uneven, so each story has its own process and its own time.
 race-stories:
@@ -55,23 +77,28 @@ race-stories:
 		output=$$(../../bin/race-stories -test.paniconexit0 -test.timeout 20m -test.run "^$$0\$$" 2>&1) || { printf "%s\nFAIL\t%s\n" "$$output" "$$0"; exit 1; }; \
 		printf "ok  \t%s\t%ss\n" "$$0" $$(($$(date +%s) - began))'
 
-# Tests that even `make test-all` leaves out have a build tag, and a target of the same name. $(call tagged,TAG,FLAGS) runs them and no others.
-tagged = @status=0; for dir in $$(git grep -l '^//go:build $(1)' -- '*_test.go' | xargs -r -n 1 dirname | sort -u); do \
-	names=$$(grep -l '^//go:build $(1)' $$dir/*_test.go | xargs sed -nE 's/^func (Test[A-Za-z0-9_]*)\(t .*/\1/p' | paste -sd '|' -); \
-	go test -C $$dir -tags $(1) -count 1 -timeout 30m $(2) -run "^($$names)\$$" || status=1; \
-	done; exit $$status
+# Tests that even `make test-all` leaves out have a build tag, and a target of the same name.
+# $(call tagged,TAG,FLAGS,FOLDERS,HALF) runs those in some folders, and no others. HALF, if given, is 1 or 2, and takes every second one.
+tagged = $(foreach folder,$(3),go test -C $(folder) -tags $(1) -count 1 -timeout 30m $(2) -run '^($(call tagged_tests,$(1),$(folder),$(4)))$$' || status=1; ) exit $${status:-0}
+tagged_tests = $(shell grep -l '^//go:build $(1)' $(2)/*_test.go | xargs sed -nE 's/^func (Test[A-Za-z0-9_]*).t .*/\1/p' | awk '$(if $(3),NR % 2 == $(3) % 2,1)' | paste -sd '|' -)
+tagged_folders = $(patsubst %/,%,$(sort $(dir $(shell git grep --untracked -l '^//go:build $(1)' -- '*_test.go'))))
+.PHONY: slow slow-1 slow-2 slow-rest quiet quiet-1 quiet-2 root
 
-# These take long, or much memory.
-slow:
-	$(call tagged,slow,-parallel 4)
+# These take long, or much memory. CI runs the parts side by side.
+slow: slow-1 slow-2 slow-rest
+slow-1 slow-2: slow-%:
+	@$(call tagged,slow,-v -parallel 4,test/e2e,$*)
+slow-rest:
+	@$(call tagged,slow,-v -parallel 4,$(filter-out test/e2e,$(call tagged_folders,slow)))
 
-# These judge waits or the use of processors, so nothing else should run beside them.
-quiet:
-	$(call tagged,quiet,-parallel 1)
+# These judge waits or the use of processors, so the machine should be nearly idle.
+quiet: quiet-1 quiet-2
+quiet-1 quiet-2: quiet-%:
+	@$(call tagged,quiet,-v -parallel 1,$(call tagged_folders,quiet),$*)
 
 # These give each proxy a network namespace. They need root, iproute2 and nftables.
 root: build
-	$(call tagged,root,-parallel 4)
+	@$(call tagged,root,-v -parallel 4,$(call tagged_folders,root))
 
 # The audit has its own module, so that it can share no code with what it checks.
 bin/audit:
@@ -147,7 +174,7 @@ lint-scripts:
 	tools/scripts/node_modules/.bin/tsc -p tools/scripts
 	@flake8 --select F,E9,E71,E72,W6 --per-file-ignores 'test/operators/*:F403,F405' $(call sources,*.py)
 	mypy --strict --cache-dir /dev/null clients/python/fletch
-	shellcheck --severity warning --external-sources $(call sources,*.sh .ci/run .ci/deep)
+	shellcheck --severity warning --external-sources $(call sources,*.sh .ci/*)
 
 # The linter has its own module, to keep its dependencies out of the product's.
 bin/golangci-lint: tools/go.mod
@@ -200,10 +227,15 @@ fuzz:
 	done
 
 # Fixed seeds, then fresh ones. A seed that fails prints the command that replays it.
-sim: build
+.PHONY: sim-fixed sim-fresh
+sim: sim-fixed sim-fresh
+
+sim-fixed: build
 	bin/fletch-lab sim --seeds $(SIM_SEEDS)
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --buyers 150
 	bin/fletch-lab sim --seeds $$(($(SIM_SEEDS) / 4)) --upgrade
+
+sim-fresh: build
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)
 
 # Lists what the seeds and the stories do not reach of the core. See docs/coverage.md.
@@ -258,6 +290,11 @@ bugs:
 	@printf '| Bug | What happened | State |\n|---|---|---|\n'
 	@awk 'FNR == 1 { number = $$3 + 0; sub(/^[^:]*: /, ""); title = $$0 } \
 		/^State: / { printf "| [%d](%s) | %s | %s |\n", number, FILENAME, title, $$2 }' journal/bug-*.md | sort -t '[' -k 2n
+
+# What CI fetches and builds before its tests begin, so that none of them waits for the network, or for another that builds the same file.
+.PHONY: prerequisites
+prerequisites: bin/etcd bin/golangci-lint $(PROMTOOL) $(PROMETHEUS) $(OLD)/fletch
+	@set -e; for module in $(dir $(call sources,*go.mod)); do (cd $$module && go list -test -deps ./... >/dev/null); done
 
 clean:
 	rm -rf bin out

@@ -19,7 +19,9 @@ func files(t *testing.T, suffix string) map[string]string {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && (entry.Name() == "node_modules" || name != "." && entry.Name()[0] == '.'):
+		case name == "bin" || name == "out": // other stages of CI write there meanwhile
+			return fs.SkipDir
+		case entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == "dist" || name != "." && entry.Name()[0] == '.'):
 			return fs.SkipDir
 		case strings.HasSuffix(name, suffix):
 			text, err := fs.ReadFile(repository, name)

@@ -1,23 +1,27 @@
 package docs
 
 import (
-	"io/fs"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 )
 
-// goTests lists the runs of go test that a target of the Makefile would start.
-func goTests(t *testing.T, target string) []string {
-	command := exec.Command("make", "-C", "../..", "--dry-run", target)
-	command.Env = []string{"PATH=" + os.Getenv("PATH")} // without the flags of a make that runs this test
-	output, err := command.Output()
+// output runs a program at the repository's root, without the flags of a make that runs this test.
+func output(t *testing.T, program string, args ...string) string {
+	command := exec.Command(program, args...)
+	command.Dir = "../.."
+	command.Env = append(command.Environ(), "MAKEFLAGS=", "MAKELEVEL=")
+	text, err := command.Output()
 	if err != nil {
 		t.Fatalf("%v: %v", command, err)
 	}
-	return finds(`(?m)^(go test .*)$`, string(output))
+	return string(text)
+}
+
+// goTests lists the runs of go test that a target of the Makefile would start.
+func goTests(t *testing.T, target string) []string {
+	return finds(`(?m)\b(go test .*?)(?: \|\| |$)`, output(t, "make", "--dry-run", target))
 }
 
 func TestMakeTestIsShortAndTestAllLeavesNothingOut(t *testing.T) {
@@ -31,17 +35,6 @@ func TestMakeTestIsShortAndTestAllLeavesNothingOut(t *testing.T) {
 				t.Errorf("make %s runs %s", target, run)
 			}
 		}
-	}
-}
-
-func TestCIRunsTestAll(t *testing.T) {
-	script, err := fs.ReadFile(repository, ".ci/run")
-	if err != nil {
-		t.Fatal(err)
-	}
-	stages := strings.Fields(strings.Join(finds(`(?m)^lane (.*)$`, string(script)), " "))
-	if !slices.Contains(stages, "test-all") {
-		t.Errorf("CI would leave out the tests that -short skips: its lanes are %v", stages)
 	}
 }
 
