@@ -2544,8 +2544,8 @@ func (z *since2Dates) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *since2Operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0002 := range z.Keys {
@@ -2596,6 +2596,7 @@ func (z *since2Operation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	o = msgp.AppendUint64(o, uint64(z.Canonical))
 	return
 }
 
@@ -2607,8 +2608,8 @@ func (z *since2Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
@@ -2797,6 +2798,15 @@ func (z *since2Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Epoch = Epoch(zb0010)
 	}
+	{
+		var zb0011 uint64
+		zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Canonical")
+			return
+		}
+		z.Canonical = Fingerprint(zb0011)
+	}
 	o = bts
 	return
 }
@@ -2832,7 +2842,7 @@ func (z *since2Operation) Msgsize() (s int) {
 			s += 1 + msgp.StringPrefixSize + len(z.User.Claims[za0003].Name) + msgp.StringPrefixSize + len(z.User.Claims[za0003].Value)
 		}
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2871,7 +2881,7 @@ type (
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *Operation) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Epoch == (Operation{}).Epoch {
+	if z.Epoch == (Operation{}).Epoch && z.Canonical == (Operation{}).Canonical {
 		return (*firstOperation)(z).MarshalMsg(b)
 	}
 	return (*since2Operation)(z).MarshalMsg(b)
@@ -2882,6 +2892,7 @@ func (z *Operation) UnmarshalMsg(b []byte) ([]byte, error) {
 	fields, _, err := msgp.ReadArrayHeaderBytes(b)
 	if err == nil && fields == 9 {
 		z.Epoch = (Operation{}).Epoch
+		z.Canonical = (Operation{}).Canonical
 		return (*firstOperation)(z).UnmarshalMsg(b)
 	}
 	return (*since2Operation)(z).UnmarshalMsg(b)

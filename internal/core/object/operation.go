@@ -26,6 +26,9 @@ type Operation struct {
 	User *User
 	// Epoch is part of the ID's text.
 	Epoch Epoch `since:"2"`
+	// Canonical is the fingerprint that the operation would have with its JSON in canonical spelling, or 0 if that is its own.
+	// Its receipt keeps that one, and so matches a retry however it is spelt.
+	Canonical Fingerprint `since:"2"`
 	// Priority is the highest that the caller asks for. Its origin goes by the lower of this and the procedure's.
 	Priority Priority `msg:"-"`
 	// Traced asks the origin for a trace of this attempt. It is not encoded, so a retry is the same request without it.
@@ -84,12 +87,21 @@ func (op *Operation) Fingerprint() Fingerprint {
 	anonymous.Caller = 0
 	anonymous.Arrived = 0
 	anonymous.Epoch = 0
+	anonymous.Canonical = 0
 	if op.User != nil {
 		anonymous.User = &User{Subject: op.User.Subject}
 	}
 	encoded, _ := anonymous.MarshalMsg(scratch[:0])
 	sum := sha256.Sum256(encoded)
 	return Fingerprint(binary.BigEndian.Uint64(sum[:]))
+}
+
+// ReceiptFingerprint is what the operation's receipt knows it by.
+func (op *Operation) ReceiptFingerprint() Fingerprint {
+	if op.Canonical != 0 {
+		return op.Canonical
+	}
+	return op.Fingerprint()
 }
 
 // Size is the bytes of the values or arguments that the operation carries.

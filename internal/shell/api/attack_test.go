@@ -34,7 +34,7 @@ func (h *harness) dial(t *testing.T) *wire {
 }
 
 func head(line string, headers ...string) string {
-	return strings.Join(append([]string{line + " HTTP/1.1", "Host: x", "Authorization: Bearer " + adminSecret}, headers...), "\r\n") + "\r\n\r\n"
+	return strings.Join(append([]string{line + " HTTP/1.1", "Host: x", "Fletch-No-Resend: x", "Authorization: Bearer " + adminSecret}, headers...), "\r\n") + "\r\n\r\n"
 }
 
 func (w *wire) say(text string) *wire {

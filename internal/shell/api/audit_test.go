@@ -15,7 +15,7 @@ func TestEveryActOfAnAdminIsLoggedOnceWithHerName(t *testing.T) {
 	_, shop := h.mint(client.TokenSpec{Name: "shop", Scopes: []string{"write"}})
 	logged := func(line string, header string) string {
 		before := len(h.log.String())
-		h.send(line, "?", header)
+		h.send(line, "{}", header)
 		return h.log.String()[before:]
 	}
 	oneLine := regexp.MustCompile(`^.* msg=command .* by=ann from=127.0.0.1:\d+ result=\w+\n$`)

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	corsMethods        = "GET, POST, PUT, DELETE"
-	corsRequestHeaders = "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Fletch-Direct, Fletch-Last-Resort, Fletch-Priority, Fletch-Timeout, Fletch-Timing, Cache-Control, Last-Event-ID, Traceparent, Tracestate"
-	corsAnswerHeaders  = "ETag, Fletch-Holder, Fletch-Time, Fletch-Trace, Idempotency-Key, Retry-After, Server-Timing, WWW-Authenticate"
+	corsMethods        = "GET, HEAD, POST, PUT, DELETE"
+	corsRequestHeaders = "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Fletch-Direct, Fletch-Last-Resort, Fletch-Priority, Fletch-Target, Fletch-Timeout, Fletch-Timing, Cache-Control, Last-Event-ID, Traceparent, Tracestate"
+	corsAnswerHeaders  = "ETag, Fletch-Epoch, Fletch-Holder, Fletch-Time, Fletch-Trace, Idempotency-Key, Retry-After, Server-Timing, WWW-Authenticate"
 	// corsSeconds is the longest that Chrome remembers a preflight.
 	corsSeconds = "7200"
 )

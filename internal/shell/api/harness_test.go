@@ -124,7 +124,7 @@ func readReply(t testing.TB, resp *http.Response) reply {
 	must(t, err)
 	must(t, resp.Body.Close())
 	r := reply{Response: resp, body: strings.TrimSpace(string(text))}
-	if resp.Header.Get("Content-Type") == "application/problem+json" {
+	if resp.Header.Get("Content-Type") == "application/problem+json" && len(text) > 0 {
 		must(t, json.Unmarshal(text, &r.problem))
 	}
 	return r

@@ -45,8 +45,8 @@ func parseQuery(x *exchange) (node.Query, *problem) {
 		return q, invalid.because("values is true or false")
 	case !isPrefix(q.Prefix):
 		return q, invalid.because("no key starts with %q", q.Prefix)
-	case len(q.After) > object.MaxKeyBytes:
-		return q, invalid.because("after has at most %d bytes", object.MaxKeyBytes)
+	case !isPrefix(string(q.After)):
+		return q, invalid.because("after is a key or the beginning of one, of at most %d bytes", object.MaxKeyBytes)
 	case !x.covers(q.Prefix):
 		return q, forbidden.because("the token may list only within %q", x.token.Prefixes)
 	}

@@ -8,10 +8,10 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-// A watch's keys are in its request's line, and 64 of them may not fit in the buffer that every
-// busy connection has. A larger buffer for all would cost megabytes. So a connection keeps a copy
-// of a request that looks like a watch. If that overflows, a second server, with a large buffer,
-// reads it again, and serves that one request.
+// A watch's 64 keys, or a token with many claims, may not fit in the buffer that every busy connection
+// has. A larger buffer for all would cost megabytes. So a connection keeps a copy of a request's head
+// while that is incomplete, which an ordinary one never is. If it overflows, a second server, with
+// a large buffer, reads it again, and serves that one request.
 const (
 	headBytes     = 4 << 10
 	longHeadBytes = 64 << 10 // for keys whose every byte is escaped
@@ -19,8 +19,8 @@ const (
 	maxLongHeads = 256
 )
 
-// longHeadServer is that second server. When it is full the oldest connection makes way, because
-// an honest request arrives at once, and nobody has shown a token yet.
+// longHeadServer is that second server. When it is full the oldest connection that has no operation
+// under way makes way, because an honest request arrives at once.
 type longHeadServer struct {
 	http fasthttp.Server
 
@@ -37,8 +37,8 @@ type headCopy struct {
 type headState uint8
 
 const (
-	copying    headState = iota // all that has come of this request may be a watch's
-	ordinary                    // it is not
+	copying    headState = iota // the end of this request's head has yet to come
+	ordinary                    // it has come
 	overflowed                  // the first server has given up, and its answer must not be sent
 	replaying                   // the second is reading
 )
@@ -48,20 +48,11 @@ func (h *headCopy) note(p []byte) {
 	if h.state != copying {
 		return
 	}
-	if len(h.bytes) > 0 || mayBeWatch(p) {
-		h.bytes = append(h.bytes, p...)
-	}
-	if len(p) > 0 && (len(h.bytes) == 0 || len(h.bytes) > headBytes || !mayBeWatch(h.bytes)) {
+	if len(h.bytes)+len(p) > headBytes || bytes.Contains(p, []byte("\r\n\r\n")) {
 		*h = headCopy{state: ordinary}
+		return
 	}
-}
-
-func mayBeWatch(begun []byte) bool {
-	starts := func(line string) bool {
-		n := min(len(begun), len(line))
-		return bytes.Equal(begun[:n], []byte(line[:n]))
-	}
-	return starts("GET /v1/watch?") || starts("OPTIONS /v1/watch?")
+	h.bytes = append(h.bytes, p...)
 }
 
 // full reports whether the copy is all that the first server's buffer has.
@@ -88,8 +79,9 @@ func (s *longHeadServer) enter(c *conn, all *registry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.conns) == maxLongHeads {
-		all.close(s.conns[0])
-		s.conns = slices.Delete(s.conns, 0, 1)
+		oldest := max(slices.IndexFunc(s.conns, func(c *conn) bool { return !c.running.Load() }), 0)
+		all.close(s.conns[oldest])
+		s.conns = slices.Delete(s.conns, oldest, oldest+1)
 	}
 	s.conns = append(s.conns, c)
 }

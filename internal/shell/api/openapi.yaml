@@ -11,12 +11,20 @@ info:
     - `refused`: this attempt had no effect and never will.
     - `unknown`: it may have happened. After a 504 or a broken connection, send it again with the same ID.
 
+    Go by `outcome`, and not by the status. A balancer or a browser may have sent a write twice, and passed on only the second answer. So a write
+    that shows signs of either gets `unknown` in place of `refused`, with the same status and code, unless every copy would have been refused.
+    Without an `Idempotency-Key`, it also gets that in place of `rejected`. docs/balancers.md has the signs, and `Fletch-No-Resend`.
+
+    A request gets 400 if its route would ignore a part of it: an unknown, repeated or malformed query parameter, or a body where none is taken.
+    Any request may have `Fletch-Target`, with its path and query as they were sent. It gets 400 if a server on the way has changed their meaning.
+    Every GET route also answers HEAD. A request's line and headers have at most 64 KiB. Beyond 4 KiB, the connection is closed after the answer.
+
     An admin's command, which is any request that changes procedures, tokens, issuers, endpoints, membership or the like, takes an
     `Idempotency-Key` too. The same request with the same ID is carried out once, at whichever proxy and however late it arrives.
     It gets 400 if its ID is older than the last 256 commands. A repeated request for a token gets 410, since a secret is told once.
     Only `/v1/atlas/recover` and `confirm-disk`, which do not go through the atlas's leader, take no ID.
 
-    Only the put or delete of one object takes `If-Match` or `If-None-Match`. Any other write that has one gets 400, as does any with `Content-Range`.
+    Only the put or delete of one object takes `If-Match` or `If-None-Match`. Any other write that has one gets 400, as does any with `Content-Range`, and a read with `If-Match`.
 
     Bodies are JSON in valid UTF-8, with no name twice in one object. Unknown fields are errors.
     A token with prefixes may name only keys that start with one of them. The admin scope includes the others.
@@ -25,6 +33,7 @@ info:
     A token may also be a user's JWT, from a registered issuer. It reaches only what is marked "or a user", and there only
     what the deployed modules allow. A user's body has at most 8 KiB, and her operation IDs are hers alone.
     Answers to a user have `Fletch-Time`, the cluster's time in milliseconds since 1970, by which her client should date those IDs.
+    From cluster version 2, every answer to a valid token has `Fletch-Epoch`, which belongs in the caller's next operation IDs.
     Every path answers a browser's preflight (OPTIONS), for the origins of /v1/cors.
 security:
   - token: []
@@ -67,7 +76,7 @@ paths:
       summary: Give a key a value (scope write)
       parameters: &conditional
         - $ref: "#/components/parameters/ID"
-        - {name: If-Match, in: header, description: 'One version, like "7", or * for any object that exists.', schema: {type: string}}
+        - {name: If-Match, in: header, description: 'One version, like "7" or W/"7", or * for any object that exists.', schema: {type: string}}
         - {name: If-None-Match, in: header, description: Only if the key is absent., schema: {type: string, enum: ["*"]}}
       requestBody:
         required: true
@@ -992,16 +1001,17 @@ components:
     KeyInQuery:
       name: key
       in: query
-      description: The key, if the path has none. For clients that cannot send "." or ".." in a path.
+      description: The key, if the path has none, as in /v1/objects/?key=K. Prefer this, since a server in between may merge slashes or resolve dots in a path.
       schema: {$ref: "#/components/schemas/Key"}
     ID:
       name: Idempotency-Key
       in: header
       description: |
         The operation ID, a UUIDv7; without the header the proxy makes one up, and a blank one gets 400.
-        The same request with the same ID, at any
-        proxy, gets the first outcome again. White space and the order of a body's fields do not make it another
-        request; the order of names inside a value does.
+        Unless the last `Fletch-Epoch` was 0, add a dot and that epoch, as in `UUID.3`. An ID of an earlier epoch, or of none, gets 410
+        with the code `old_epoch` on objects that a recovery has revived. A retry keeps the whole text.
+        The same request with the same ID, at any proxy, gets the first outcome again. From cluster version 2, equal JSON is the same
+        request, whatever its white space, escapes, order of names and forms of numbers. Numbers are equal if their exact values are.
       schema: {type: string}
     Timeout:
       name: Fletch-Timeout
@@ -1056,7 +1066,7 @@ components:
       content:
         application/problem+json:
           schema:
-            allOf: [{$ref: "#/components/schemas/Problem"}, {required: [id, versions], properties: {outcome: {enum: [rejected]}}}]
+            allOf: [{$ref: "#/components/schemas/Problem"}, {required: [versions], properties: {outcome: {enum: [rejected, unknown]}}}]
     Absent:
       description: The key is absent. This answer is a read like any other, and as exact.
       content:
@@ -1068,7 +1078,7 @@ components:
       content: &refusal
         application/problem+json:
           schema:
-            allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused]}}}]
+            allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [refused, unknown]}}}]
     Later:
       description: This proxy or an object's holder is overloaded, or memory is short (429). Retry-After is then the request's turn, at this proxy. Or the caller is over its own rate or connections (429). Or an object is out of reach (503), and another proxy may do better. A proxy that is stopping, or that needs all its time for the hot objects that it holds, says to retry after 0 s, at another (503).
       headers:
@@ -1148,12 +1158,13 @@ components:
         code:
           type: string
           enum: [rejected, condition_failed, invalid, unauthorized, forbidden, absent, no_procedure, not_found, wrong_method,
-                 too_slow, too_large, id_reused, overloaded, rate_limited, out_of_memory, unavailable, too_old, internal, timed_out]
+                 too_slow, too_large, id_reused, overloaded, rate_limited, out_of_memory, unavailable, too_old, old_epoch, internal, timed_out]
         outcome: {type: string, enum: [rejected, refused, unknown]}
         detail: {type: string, minLength: 1}
         error: {type: boolean, description: The rejection is for an error in the procedure and not by its reject().}
         now: {$ref: "#/components/schemas/Now"}
         region: {$ref: "#/components/schemas/Region"}
+        sure_for: {type: string, description: "With a write's refusal: the host and port to which its client must have sent it for `refused` to be true of every copy, or * for any."}
         id: {type: string, description: The operation ID.}
         versions: {$ref: "#/components/schemas/Versions"}
     Now: {type: integer, description: What ctx.now was. Only if the call used its ctx and never for a user.}

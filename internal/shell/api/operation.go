@@ -1,16 +1,16 @@
 package api
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// A receipt recognizes a repeated request by the fingerprint of its operation, so
-// nothing here may depend on the order of names in a body, or on its white space.
+// A receipt recognizes a repeated request by the fingerprint of its operation, so nothing here may
+// depend on the order of names in a body, or on its white space. See spelling.go for the values in it.
 
 // parseCall reads {"write": [KEY], "read": [KEY], "args": ANY}.
 func parseCall(r *reader, call *object.Call) *object.Operation {
@@ -126,7 +126,7 @@ func (t *txnRequest) operation(r *reader) *object.Operation {
 func parseConditions(x *exchange) ([]object.Condition, *problem) {
 	var conditions []object.Condition
 	for _, tag := range x.Request.Header.PeekAll("If-Match") {
-		version, err := strconv.ParseUint(string(bytes.Trim(tag, `"`)), 10, 64)
+		version, err := strconv.ParseUint(versionInTag(string(tag)), 10, 64)
 		exists := string(tag) == "*"
 		if err != nil && !exists {
 			return nil, invalid.because(`If-Match takes one version, like "7", or *`)
@@ -143,4 +143,13 @@ func parseConditions(x *exchange) ([]object.Condition, *problem) {
 		conditions = append(conditions, object.Condition{})
 	}
 	return conditions, nil
+}
+
+// versionInTag undoes what a server does to an ETag when it compresses an answer: W/"7" and "7-gzip" are still version 7.
+func versionInTag(tag string) string {
+	version := strings.Trim(strings.TrimPrefix(tag, "W/"), `"`)
+	if plain, coding, _ := strings.Cut(version, "-"); slices.Contains([]string{"gzip", "br", "zstd", "deflate"}, coding) {
+		return plain
+	}
+	return version
 }

@@ -19,13 +19,16 @@ type problem struct {
 	Code     string          `json:"code"`
 	Outcome  client.Outcome  `json:"outcome"`
 	Detail   string          `json:"detail"`
-	Error    bool            `json:"error,omitempty"` // a procedure went wrong, and did not say no
+	Error    bool            `json:"error,omitempty"`    // a procedure went wrong, and did not say no
+	SureFor  string          `json:"sure_for,omitempty"` // see allowForCopies
 	ID       string          `json:"id,omitempty"`
 	Versions json.RawMessage `json:"versions,omitempty"`
 	client.CallContext
 
 	retryAfter time.Duration // 0 if nobody knows
 	atOnce     bool          // there is nothing to wait for
+	// circumstantial is set if a request that is called invalid may be valid at another time or proxy.
+	circumstantial bool
 }
 
 // kind is a class of problems.
@@ -56,6 +59,7 @@ var (
 	unavailable  = kind{http.StatusServiceUnavailable, "unavailable", client.Refused}
 
 	tooOld   = kind{http.StatusGone, "too_old", client.Unknown}
+	oldEpoch = kind{http.StatusGone, "old_epoch", client.Unknown}
 	broken   = kind{http.StatusInternalServerError, "internal", client.Unknown}
 	timedOut = kind{http.StatusGatewayTimeout, "timed_out", client.Unknown}
 )
@@ -76,7 +80,7 @@ var coreProblems = map[object.Status]struct {
 	object.ConditionFailed: {conditionFailed, "a condition does not hold"},
 	object.Invalid:         {invalid, "the request names a region that the cluster does not have"},
 	object.NoProcedure:     {noProcedure, "no such procedure is deployed"},
-	object.IDReused:        {idReused, "this ID was used for a different request"},
+	object.IDReused:        {idReused, "a request with this ID has already run, and this one differs from it; if you meant to repeat that one, do not use a new ID, which would run it twice"},
 	object.Overloaded:      {overloaded, "too many requests are waiting"},
 	object.Unavailable:     {unavailable, "what the request needs cannot be reached just now"},
 	object.TimedOut:        {timedOut, "no answer came in time; send the same request again"},
@@ -95,10 +99,12 @@ func fromCore(status object.Status, detail string) *problem {
 	if status == object.Overloaded && detail == budget.Refusal {
 		return outOfMemory.because("%s", detail)
 	}
-	if detail == "" {
+	if detail == "" || status == object.IDReused {
 		detail = known.detail
 	}
-	return known.because("%s", detail)
+	p := known.because("%s", detail)
+	p.circumstantial = true
+	return p
 }
 
 // fromRequest is fromCore for the requests that a client may be told to send again at once.
@@ -120,7 +126,7 @@ func (p *problem) pause() int {
 }
 
 func (x *exchange) fail(p *problem) {
-	if x.id != (object.OpID{}) {
+	if x.id != (operationID{}) {
 		p.ID = x.id.String()
 	}
 	switch p.Status {

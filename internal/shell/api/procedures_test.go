@@ -108,7 +108,7 @@ func TestARollbackFromAnotherVersionChangesNothing(t *testing.T) {
 		must(t, err)
 	}
 	h.expect(h.send("POST /v1/procedures/counter/rollback?to=1&from=2", ""), 400, "at version 3, not 2")
-	h.expect(h.send("POST /v1/procedures/counter/rollback?to=1&from=", ""), 400, "to be replaced")
+	h.expect(h.send("POST /v1/procedures/counter/rollback?to=1&from=", ""), 400, "from has no value")
 	if module, err := c.RollBackFrom(t.Context(), "counter", 3, 2); err != nil || module.Version != 4 {
 		t.Errorf("a rollback from the deployed version gives %+v, %v", module, err)
 	}

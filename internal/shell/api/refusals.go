@@ -57,7 +57,7 @@ func reasonOf(p *problem) string {
 // refusedPriority is an operation's priority, as far as it had been read when it was refused.
 func (s *Server) refusedPriority(x *exchange) object.Priority {
 	usual := object.Normal
-	if x.IsGet() || x.readOnly {
+	if x.reads() || x.readOnly {
 		usual = object.Low
 	}
 	return max(s.priorityOf(x, usual), x.priority)

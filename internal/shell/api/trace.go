@@ -28,7 +28,7 @@ func (s *Server) recordTrace(x *exchange, r *route, name operationName, outcome 
 	t.Method = r.method
 	t.Route = r.pattern
 	t.Operation = strings.ToValidUTF8(name.String(), "?") // or the whole batch could not be encoded
-	t.ID = x.id
+	t.ID = x.id.OpID
 	t.Origin = s.config.Self
 	t.Began = x.Time()
 	t.Status = x.Response.StatusCode()

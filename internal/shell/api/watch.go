@@ -14,6 +14,10 @@ func (s *Server) watch(x *exchange) *problem {
 	if p != nil {
 		return p
 	}
+	if x.IsHead() {
+		x.SetContentType("text/event-stream")
+		return nil
+	}
 	// The stream comes first, so that it cannot miss the core's first word.
 	stream, p := s.streams.open(x, keys, s.stillValid(x, keys))
 	if p != nil {

@@ -281,7 +281,7 @@ func TestAWatchMayHaveTheMostKeysOfTheGreatestLength(t *testing.T) {
 	}
 	h.expect(h.send("GET /v1/watch?"+query.Encode(), "", "Authorization: Bearer nobody"), 401, "unauthorized")
 	h.expect(h.send("GET /v1/watch?"+query.Encode()+query.Encode(), ""), 413, "too_large")
-	h.expect(h.send("GET /v1/objects?"+query.Encode(), ""), 413, "too_large")
+	h.expect(h.send("GET /v1/objects?"+query.Encode()+query.Encode(), ""), 413, "too_large")
 }
 
 func TestWatchesThatAreRefused(t *testing.T) {

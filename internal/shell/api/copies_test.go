@@ -1,0 +1,105 @@
+package api
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// raw sends a request whose first lines are exactly as given.
+func (h *harness) raw(t *testing.T, line, version, body string, headers ...string) reply {
+	lines := append([]string{line + " " + version, fmt.Sprint("Content-Length: ", len(body))}, headers...)
+	return h.dial(t).say(strings.Join(lines, "\r\n") + "\r\n\r\n" + body).reply()
+}
+
+const asAdmin = "Authorization: Bearer " + adminSecret
+
+func TestOnlyARequestThatCameStraightIsToldRefused(t *testing.T) {
+	h := start(t, Config{})
+	h.edit(func(a *atlas.Atlas) { a.Proxies[0].URL = "https://Osaka-1.example:7100" })
+	h.play(script{fail: object.Unavailable})
+	_, port, _ := net.SplitHostPort(h.addr)
+	for _, c := range []struct{ version, host, header, sureFor string }{
+		{"HTTP/1.1", h.addr, "Accept: */*", h.addr},
+		{"HTTP/1.1", "localhost:" + port, "Accept: */*", "localhost:" + port},
+		{"HTTP/1.1", "osaka-1.example:" + port, "Accept: */*", "osaka-1.example:" + port},
+		{"HTTP/1.1", "proxies", "Fletch-No-Resend: shop.example", "shop.example"},
+
+		{"HTTP/1.0", h.addr, "Accept: */*", ""},
+		{"HTTP/1.1", "proxies", "Accept: */*", ""},
+		{"HTTP/1.1", "balancer.example:" + port, "Accept: */*", ""},
+		{"HTTP/1.1", "127.0.0.1:1", "Accept: */*", ""},
+		{"HTTP/1.1", "127.0.0.2:" + port, "Accept: */*", ""},
+		{"HTTP/1.1", h.addr, "Via: 1.1 squid", ""},
+		{"HTTP/1.1", h.addr, "x-forwarded-for: 192.0.2.1", ""},
+		{"HTTP/1.1", h.addr, "Origin: https://shop.example", ""},
+		{"HTTP/1.1", "proxies", "Fletch-No-Resend: *", ""},
+		{"HTTP/1.1", "proxies", "Fletch-No-Resend: shop.example\r\nX-Forwarded-For: 192.0.2.1", ""},
+	} {
+		want := map[bool]client.Outcome{true: client.Refused, false: client.Unknown}[c.sureFor != ""]
+		r := h.raw(t, "PUT /v1/objects/a", c.version, "1", asAdmin, "Host: "+c.host, c.header)
+		if r.StatusCode != 503 || r.problem.Outcome != want || r.problem.SureFor != c.sureFor || r.Header.Get("Retry-After") == "" {
+			t.Errorf("%+v got %d %s", c, r.StatusCode, r.body)
+		}
+	}
+}
+
+func TestBehindABalancerARefusalIsTrueOfEveryCopy(t *testing.T) {
+	h := start(t, Config{})
+	l := h.login(maxLimit, 0)
+	_, reader := h.mint(client.TokenSpec{Name: "reader", Scopes: []string{"read"}})
+	expired := func(ago time.Duration) string {
+		token, err := l.key.Token("ann", -ago, nil)
+		must(t, err)
+		return "Authorization: Bearer " + token
+	}
+	const call, own = "POST /v1/call/wallet.add", `{"write":["wallet/ann"]}`
+	for _, c := range []struct {
+		line, body, token string
+		core              object.Status
+		status            int
+		outcome           client.Outcome
+	}{
+		{"PUT /v1/objects/a", "1", asAdmin, object.Overloaded, 429, client.Unknown},
+		{"DELETE /v1/objects/a", "", asAdmin, object.Unavailable, 503, client.Unknown},
+		{"POST /v1/txn", `{"put":{"a":1}}`, asAdmin, object.Invalid, 400, client.Unknown}, // another proxy may know the region
+		{call, own, asAdmin, object.NoProcedure, 404, client.Unknown},
+		{call, own, "Authorization: Bearer revoked", 0, 401, client.Unknown},
+		{call, own, expired(time.Second), 0, 401, client.Unknown},
+		{call, own, l.as("bob"), 0, 403, client.Unknown}, // a deploy may have come between the copies
+		{"DELETE /v1/procedures/gone", "", asAdmin, 0, 404, client.Unknown},
+
+		{call, own, expired(time.Hour), 0, 401, client.Refused},
+		{call, own, "Accept: */*", 0, 401, client.Refused},
+		{"PUT /v1/objects/a", "1", reader, 0, 403, client.Refused},
+		{"PUT /v1/objects/a", "{", asAdmin, 0, 400, client.Refused},
+		{"PUT /v1/objects/a", "1", asAdmin, object.IDReused, 422, client.Refused},
+		{"POST /v1/objects/a", "1", asAdmin, 0, 405, client.Refused},
+		{"POST /v1/txn", `{"get":["a"]}`, asAdmin, object.Unavailable, 503, client.Refused},
+		{"GET /v1/objects/a", "", asAdmin, object.Unavailable, 503, client.Refused},
+	} {
+		h.play(script{fail: c.core})
+		r := h.raw(t, c.line, "HTTP/1.1", c.body, c.token, "Host: proxies", "Idempotency-Key: "+client.NewID())
+		if r.StatusCode != c.status || r.problem.Outcome != c.outcome {
+			t.Errorf("%s %s: got %d %s, want %d %s", c.line, c.body, r.StatusCode, r.body, c.status, c.outcome)
+		}
+	}
+}
+
+func TestACopyWithoutAnIDIsNotCalledRejectedForWhatTheFirstDid(t *testing.T) {
+	h := start(t, Config{})
+	create := func(headers ...string) reply {
+		return h.raw(t, "PUT /v1/objects/a", "HTTP/1.1", "1", append(headers, asAdmin, "Host: proxies", "If-None-Match: *")...)
+	}
+	h.expect(create(), 200, `"version":1`)
+	if r := h.expect(create(), 412, `"outcome":"unknown"`); r.problem.ID != "" || r.Header.Get("Idempotency-Key") != "" {
+		t.Errorf("it is given an ID that the first copy did not have: %s", r.body)
+	}
+	h.expect(create("Idempotency-Key: "+client.NewID()), 412, `"outcome":"rejected"`)
+}
