@@ -62,6 +62,8 @@ type Client struct {
 	timeout    time.Duration
 	hedgeAfter time.Duration
 	holders    *holders.Cache // nil unless Config.Direct is set
+	epoch      *epoch
+	reckoning  *reckoning
 }
 
 // New makes a client. It opens no connection yet.
@@ -100,6 +102,8 @@ func New(config Config) (*Client, error) {
 		timeout:    config.Timeout,
 		hedgeAfter: config.HedgeAfter,
 		holders:    cache,
+		epoch:      &epoch{},
+		reckoning:  &reckoning{},
 	}, nil
 }
 

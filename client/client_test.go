@@ -22,12 +22,12 @@ type step func(http.ResponseWriter, *http.Request)
 func succeed(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"version":7}`) }
 
 func fail(status int, outcome client.Outcome, code string) step {
-	return func(w http.ResponseWriter, _ *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		if status == http.StatusTooManyRequests {
 			w.Header().Set("Retry-After", "1")
 		}
 		w.WriteHeader(status)
-		_, _ = fmt.Fprintf(w, `{"outcome":%q,"code":%q,"detail":"no","versions":{"k":3}}`, outcome, code)
+		_, _ = fmt.Fprintf(w, `{"outcome":%q,"code":%q,"detail":"no","versions":{"k":3},"sure_for":%q}`, outcome, code, r.Host)
 	}
 }
 

@@ -110,13 +110,13 @@ func (c *Client) FollowUpOutcome(ctx context.Context, id, firstKey string) (Foll
 // RetryFollowUp has one that has failed, or waits for its next try, start afresh. It is Rejected if its carrier no longer has it.
 func (c *Client) RetryFollowUp(ctx context.Context, id, carrier string, options ...Option) error {
 	path := "/v1/follow-ups/" + url.PathEscape(id) + "/retry?carrier=" + url.QueryEscape(carrier)
-	return c.do(ctx, newWrite(http.MethodPost, path, nil, options), &struct{}{})
+	return c.do(ctx, c.newWrite(http.MethodPost, path, nil, options), &struct{}{})
 }
 
 // DropFollowUp removes one for good. It is Rejected if its carrier no longer has it.
 func (c *Client) DropFollowUp(ctx context.Context, id, carrier string, options ...Option) error {
 	path := "/v1/follow-ups/" + url.PathEscape(id) + "?carrier=" + url.QueryEscape(carrier)
-	return c.do(ctx, newWrite(http.MethodDelete, path, nil, options), &struct{}{})
+	return c.do(ctx, c.newWrite(http.MethodDelete, path, nil, options), &struct{}{})
 }
 
 // PutEndpoint registers or changes an endpoint, and returns it with its secret. Without a secret, a new

@@ -41,7 +41,7 @@ func withProxies(t *testing.T, answer step, test func(*testing.T, *client.Client
 func giveTurn(w http.ResponseWriter, seconds int) {
 	w.Header().Set("Retry-After", fmt.Sprint(seconds))
 	w.WriteHeader(http.StatusTooManyRequests)
-	_, _ = io.WriteString(w, `{"outcome":"refused","code":"overloaded"}`)
+	_, _ = io.WriteString(w, `{"outcome":"refused","sure_for":"*","code":"overloaded"}`)
 }
 
 func TestAnOperationReturnsAtItsTurnToTheProxyThatGaveIt(t *testing.T) {

@@ -110,7 +110,7 @@ func TestARefusedRecoverySaysWhichShelvesItHasGivenUp(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/shelves/8/recover" {
 			w.WriteHeader(http.StatusBadRequest)
-			_, _ = w.Write([]byte(`{"outcome":"refused","code":"invalid","detail":"shelf 8 cannot be fenced"}`))
+			_, _ = w.Write([]byte(`{"outcome":"refused","sure_for":"*","code":"invalid","detail":"shelf 8 cannot be fenced"}`))
 			return
 		}
 		_ = json.NewEncoder(w).Encode(client.Status{Complete: true, Shelves: []client.ShelfStatus{{ID: 7, Stranded: true}, {ID: 8, Stranded: true}}})
@@ -173,7 +173,7 @@ func TestAnOverloadedCommandSaysWhenToTryAgain(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Retry-After", "20")
 		w.WriteHeader(http.StatusTooManyRequests)
-		_, _ = w.Write([]byte(`{"outcome":"refused","code":"overloaded","detail":"at priority ` + r.Header.Get("Fletch-Priority") + `"}`))
+		_, _ = w.Write([]byte(`{"outcome":"refused","sure_for":"*","code":"overloaded","detail":"at priority ` + r.Header.Get("Fletch-Priority") + `"}`))
 	}))
 	defer server.Close()
 	t.Setenv("FLETCH_TOKEN", "t")
@@ -365,7 +365,7 @@ func TestAVersionIsDecimal(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		_ = json.NewEncoder(w).Encode(map[string]string{
-			"outcome": "refused", "code": "invalid", "detail": "asked for " + strings.Trim(r.Header.Get("If-Match"), `"`) + r.URL.RawQuery,
+			"outcome": "refused", "sure_for": "*", "code": "invalid", "detail": "asked for " + strings.Trim(r.Header.Get("If-Match"), `"`) + r.URL.RawQuery,
 		})
 	}))
 	defer server.Close()
