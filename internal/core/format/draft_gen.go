@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "cf2b0559940c1ea5"
+const goldenDigest = "8b64996bba112d7e"

@@ -939,6 +939,7 @@ paths:
       security: []
       responses:
         "200": {description: It does.}
+        4XX: {$ref: "#/components/responses/Refused"}
   /readyz:
     get:
       operationId: readyz
@@ -947,6 +948,7 @@ paths:
       responses:
         "200": {description: It can.}
         "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
   /metrics:
     get:
       operationId: metrics
@@ -980,6 +982,7 @@ paths:
       security: []
       responses:
         "200": {description: The document.}
+        4XX: {$ref: "#/components/responses/Refused"}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "A service token, or a user's JWT."}
