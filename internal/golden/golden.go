@@ -18,7 +18,8 @@ import (
 )
 
 // Check compares the description of a format with its file, at each version. A later version
-// may add lines, but the build must still give every line of the earlier ones.
+// may add lines, but the build must still give every line of the earlier ones, and no constant,
+// kind of message or record that they lacked.
 func Check(t *testing.T, name string, describe func(*Sheet)) {
 	t.Helper()
 	for v := format.Version(1); v <= format.Newest; v++ {
@@ -46,7 +47,16 @@ func compare(path string, lines []string, exactly bool) error {
 	if differences != "" {
 		return fmt.Errorf("the format has changed:%s", differences)
 	}
+	if unmarked := lacking("\n+ ", slices.DeleteFunc(slices.Clone(lines), mayBeAdded), pinned); unmarked != "" {
+		return fmt.Errorf("these are new, and must say since when. Give their type a method Since (see format.Added), or describe them only if the sheet's Version has them:%s", unmarked)
+	}
 	return nil
+}
+
+// mayBeAdded is false for what a released build could be sent or find on its disk, and would not know.
+func mayBeAdded(line string) bool {
+	word, _, _ := strings.Cut(line, " ")
+	return word != "constant" && word != "kind" && word != "record"
 }
 
 // lacking lists the lines that others lacks, each after a mark.

@@ -3,6 +3,7 @@ package golden
 import (
 	"fmt"
 	"go/ast"
+	"go/constant"
 	"go/parser"
 	"go/token"
 	"go/types"
@@ -146,15 +147,32 @@ func (s *Sheet) addConstants(typ reflect.Type) {
 func (s *Sheet) addEnumeration(typ reflect.Type, block *ast.GenDecl) {
 	formula := ""
 	for position, spec := range block.Specs {
-		constant := spec.(*ast.ValueSpec)
-		if len(constant.Values) > 0 {
+		declared := spec.(*ast.ValueSpec)
+		if len(declared.Values) > 0 {
 			formula = ""
-			if constant.Type != nil && types.ExprString(constant.Type) == typ.Name() {
-				formula = types.ExprString(constant.Values[0])
+			if declared.Type != nil && types.ExprString(declared.Type) == typ.Name() {
+				formula = types.ExprString(declared.Values[0])
 			}
 		}
-		if strings.Contains(formula, "iota") {
-			s.Line("constant %v %s: %s", typ, constant.Names[0], strings.ReplaceAll(formula, "iota", fmt.Sprint(position)))
+		if !strings.Contains(formula, "iota") {
+			continue
+		}
+		if number := strings.ReplaceAll(formula, "iota", fmt.Sprint(position)); s.sinceOf(typ, number) <= s.Version {
+			s.Line("constant %v %s: %s", typ, declared.Names[0], number)
 		}
 	}
+}
+
+// sinceOf asks an enumeration which version added the value of an expression.
+func (s *Sheet) sinceOf(typ reflect.Type, expression string) format.Version {
+	if !typ.Implements(reflect.TypeFor[format.Added]()) {
+		return 0
+	}
+	result, err := types.Eval(token.NewFileSet(), nil, token.NoPos, expression)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	number, _ := constant.Int64Val(result.Value)
+	added, _ := reflect.TypeAssert[format.Added](reflect.ValueOf(number).Convert(typ))
+	return added.Since()
 }

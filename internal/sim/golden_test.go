@@ -8,17 +8,20 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/tinylib/msgp/msgp"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/golden"
@@ -29,8 +32,13 @@ import (
 func TestGoldenLogsGiveTheSameStates(t *testing.T) {
 	golden.Kept(t, "logs", func(dir string) { recordLogs(t, dir) }, func(dir string) error {
 		files, err := os.ReadDir(dir)
-		if err != nil || len(files) == 0 {
-			return fmt.Errorf("there are no logs (%v)", err)
+		if err != nil {
+			return err
+		}
+		for field := range reflect.TypeFor[shelf.Change]().Fields() {
+			if _, err := os.Stat(logOf(dir, field.Name)); err != nil && format.Since(field) == 0 {
+				return fmt.Errorf("no log has a %s", field.Name)
+			}
 		}
 		for _, file := range files {
 			var log recordedLog
@@ -71,36 +79,105 @@ func (l *recordedLog) replay() (states []byte, err error) {
 	return digest.Sum(nil), nil
 }
 
-// recordLogs keeps, for each kind of change, the shortest log that has some of them.
-func recordLogs(t *testing.T, dir string) {
-	const seeds, enough, longest = 40, 5, 256 << 10
-	type choice struct {
-		log   recordedLog
-		count int
+func logOf(dir, kind string) string { return filepath.Join(dir, strings.ToLower(kind)+".gz") }
+
+func (l recordedLog) with(entry shelf.Entry) recordedLog {
+	data, _ := entry.MarshalMsg(nil)
+	return recordedLog{shelf: l.shelf, entries: append(l.entries, data), bytes: l.bytes + len(data)}
+}
+
+// logRecorder keeps, for each kind of change, the shortest log that has some of them.
+type logRecorder struct {
+	mu   sync.Mutex
+	best map[string]chosenLog
+}
+
+type chosenLog struct {
+	log   recordedLog
+	count int
+}
+
+const enoughChanges, longestLog = 5, 256 << 10
+
+func (r *logRecorder) offer(kind string, log recordedLog, count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	count, rival := min(count, enoughChanges), r.best[kind]
+	if log.bytes < longestLog && (count > rival.count || count == rival.count && log.bytes < rival.log.bytes) {
+		r.best[kind] = chosenLog{log, count}
 	}
-	best := map[string]choice{}
-	for _, seed := range withOptionSeeds(seeds) {
-		logs, counts := map[object.ShelfID]recordedLog{}, map[string]int{}
-		plan := small(seed)
-		plan.Upgrade, plan.Restores = false, false
-		plan.Load.Padding = min(plan.Load.Padding, 200)
-		plan.OnCommit = func(id object.ShelfID, entry shelf.Entry) {
-			data, _ := entry.MarshalMsg(nil)
-			log := recordedLog{shelf: id, entries: append(logs[id].entries, data), bytes: logs[id].bytes + len(data)}
-			logs[id] = log
-			for _, change := range entry {
-				kind := kindOfChange(change)
-				counts[fmt.Sprint(id, kind)]++
-				count, rival := min(counts[fmt.Sprint(id, kind)], enough), best[kind]
-				if log.bytes < longest && (count > rival.count || count == rival.count && log.bytes < rival.log.bytes) {
-					best[kind] = choice{log, count}
-				}
+}
+
+func (r *logRecorder) run(plan Plan) {
+	logs, counts := map[object.ShelfID]recordedLog{}, map[string]int{}
+	plan.Upgrade, plan.Restores = false, false
+	plan.Load.Padding = min(plan.Load.Padding, 200)
+	plan.OnCommit = func(id object.ShelfID, entry shelf.Entry) {
+		if logs[id].bytes >= longestLog {
+			return
+		}
+		log := logs[id].with(entry)
+		log.shelf = id
+		logs[id] = log
+		for _, change := range entry {
+			kind := kindOfChange(change)
+			counts[fmt.Sprint(id, kind)]++
+			r.offer(kind, log, counts[fmt.Sprint(id, kind)])
+		}
+	}
+	Run(plan)
+}
+
+// reviveLog is that of a successor, since no seed recovers a shelf. Some objects had left the lost shelf, and some had come to it.
+func reviveLog(t *testing.T) (log recordedLog) {
+	play := func(t *testing.T) {
+		m := newLostShelf(t, 1)
+		for i := range 8 {
+			key := m.keyIn(fmt.Sprint("key", i, "-"), i%2 == 0)
+			m.put("osaka-1", key, "1")
+			m.put([]string{"osaka-1", "osaka-1", m.bystander}[i%3], key, "2")
+		}
+		m.Advance(time.Second)
+		m.options.OnCommit = func(id object.ShelfID, entry shelf.Entry) {
+			if id == m.atlas.Shelf(m.shelf).Successor {
+				log.shelf = id
+				log = log.with(entry)
 			}
 		}
-		Run(plan)
+		crashAll(m.voters[:3])
+		m.declareLost()
+		m.recoveryReport()
 	}
-	for _, kind := range slices.Sorted(maps.Keys(best)) {
-		if err := best[kind].log.save(filepath.Join(dir, strings.ToLower(kind)+".gz")); err != nil {
+	t.Run("stories", func(t *testing.T) { t.Run("recovery", play) }) // the outer one waits for the inner, which is parallel
+	return log
+}
+
+// dropPassedLog is written out, since seeds hardly ever lose a giver at that moment. Two objects
+// are passed on before they arrive, and the shelf gives up on one. Then a parcel brings both.
+func dropPassedLog() recordedLog {
+	passed := shelf.Took{Number: 1}
+	parcel := &shelf.Parcel{Giver: 3, Taker: 1, Number: 1}
+	for _, key := range []object.Key{"a", "b"} {
+		passed.Arrows = append(passed.Arrows, object.Arrow{Key: key, Place: object.Place{Shelf: 2, Moves: 5}})
+		parcel.Objects = append(parcel.Objects, &object.Object{Key: key, Version: 1, Value: []byte("1"), Moves: 4})
+	}
+	return recordedLog{shelf: 1}.
+		with(shelf.Entry{{AdoptGive: &shelf.AdoptGive{Taker: 2, Took: passed}}}).
+		with(shelf.Entry{{DropPassed: []shelf.Copy{{Key: "a", Moves: 4}}}}).
+		with(shelf.Entry{{Take: parcel}})
+}
+
+func recordLogs(t *testing.T, dir string) {
+	const seeds = 40
+	r := &logRecorder{best: map[string]chosenLog{"Revive": {reviveLog(t), enoughChanges}, "DropPassed": {dropPassedLog(), enoughChanges}}}
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for _, seed := range withOptionSeeds(seeds) {
+		runs.Go(func() error { r.run(small(seed)); return nil })
+	}
+	_ = runs.Wait()
+	for kind, chosen := range r.best {
+		if err := chosen.log.save(logOf(dir, kind)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -125,12 +126,28 @@ func (u *upgrade) play(t *testing.T, atTheEnd func()) {
 	payments.finish()
 	u.finish()
 
+	u.expectNothingUnreadable()
 	atTheEnd()
 	c.Stop()
 
 	t.Log("the old release's backup is restored by the new one, and the backup from before the rise by the old one")
 	u.restore(u.new, oldBackup)
 	u.restore(u.old, lastBackup)
+}
+
+var unreadable = regexp.MustCompile(`(?m)^.*(wire: |msgp: |malformed frame).*$`)
+
+// expectNothingUnreadable finds a frame or a message that was used too early. That only ends a link, so no client need notice.
+func (u *upgrade) expectNothingUnreadable() {
+	for _, p := range u.Processes() {
+		for _, path := range u.logs(p) {
+			log, err := os.ReadFile(path)
+			check(u.t, err)
+			if line := unreadable.Find(log); line != nil {
+				u.t.Errorf("%s was sent what it cannot read: %s", p.Name, line)
+			}
+		}
+	}
 }
 
 // restore fills a new cluster of a release, and finds in it a moment of the load: its counts add up to its total.

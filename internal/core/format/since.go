@@ -6,7 +6,8 @@ import (
 	"strconv"
 )
 
-// Added is implemented by each kind of message that the first version did not have.
+// Added is implemented by each kind of message that the first version did not have, and by each
+// enumeration that has gained a constant. There it gives 0 for the values that were always there.
 type Added interface {
 	Since() Version
 }
@@ -39,10 +40,11 @@ type need struct {
 
 func (n *need) walk(value reflect.Value) {
 	switch value.Kind() {
+	case reflect.Invalid: // behind a nil pointer
 	case reflect.Pointer:
 		n.walk(value.Elem())
 	case reflect.Slice, reflect.Array:
-		for i := 0; i < value.Len() && value.Type().Elem().Kind() != reflect.Uint8; i++ {
+		for i := 0; i < value.Len() && value.Type().Elem() != reflect.TypeFor[byte](); i++ {
 			n.walk(value.Index(i))
 		}
 	case reflect.Map:
@@ -60,6 +62,9 @@ func (n *need) walk(value reflect.Value) {
 			n.walk(content)
 		}
 	default:
+		if added, ok := reflect.TypeAssert[Added](value); ok && added.Since() > n.version {
+			*n = need{added.Since(), fmt.Sprintf("%T(%d)", added, added)}
+		}
 	}
 }
 
