@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,6 +11,9 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // trustFile makes TLS connections that go by what a file of authorities says now. It reads the
@@ -62,7 +66,7 @@ func (f *trustFile) read() (*x509.CertPool, error) {
 		return f.roots, err
 	}
 	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
+	if !roots.AppendCertsFromPEM(withoutMarks(text)) {
 		return f.roots, fmt.Errorf("%s has no certificate", f.path)
 	}
 	f.text = string(text)
@@ -73,6 +77,13 @@ func (f *trustFile) read() (*x509.CertPool, error) {
 		}
 	}
 	return roots, nil
+}
+
+// withoutMarks gives PEM as plain UTF-8. A byte order mark at the start of the file, or of any
+// that was appended to it, would make the next certificate be skipped without an error.
+func withoutMarks(saved []byte) []byte {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), saved) // these decoders never fail
+	return bytes.ReplaceAll(text, []byte("\ufeff"), nil)
 }
 
 func (f *trustFile) trusts(authority *x509.Certificate) bool {

@@ -8,14 +8,18 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 // echo starts a server with an authority of its own, which sends each request's body back as it arrives.
@@ -36,6 +40,26 @@ func echo(t *testing.T) (url, authority string) {
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return server.URL, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
+}
+
+func TestEveryAuthorityOfAFileSavedOnWindowsIsTrusted(t *testing.T) {
+	firstURL, first := echo(t)
+	secondURL, second := echo(t)
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(first+second, "\n", "\r\n"))
+	for form, text := range map[string]string{"a mark": "\ufeff" + first + second, "a mark on each": "\ufeff" + first + "\ufeff" + second, "UTF-16": utf16} {
+		path, transport := filepath.Join(t.TempDir(), "ca.pem"), newTransport(nil)
+		if err := errors.Join(os.WriteFile(path, []byte(text), 0o600), followTrustFile(transport, path, time.Second)); err != nil {
+			t.Fatalf("%s: %v", form, err)
+		}
+		for _, url := range []string{firstURL, secondURL} {
+			if response, err := (&http.Client{Transport: transport}).Get(url); err != nil {
+				t.Errorf("%s: %v", form, err)
+			} else {
+				_ = response.Body.Close()
+			}
+		}
+		transport.CloseIdleConnections()
+	}
 }
 
 func TestConnectionsFollowTheTrustFile(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 func init() { commands = append(commands, newAuthority) }
@@ -149,7 +150,7 @@ and are also in ca.pem in every data folder, and at /ca.pem on every proxy.`,
 
 // fingerprintsIn is empty for a file that cannot be read.
 func fingerprintsIn(path string) (fingerprints []string) {
-	text, _ := os.ReadFile(path)
+	text, _ := plaintext.ReadPEM(path)
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		fingerprints = append(fingerprints, pki.Fingerprint(block.Bytes))
 	}

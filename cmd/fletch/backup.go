@@ -40,7 +40,7 @@ for one uncompressed copy in its temporary folder. See docs/backup.md.`,
 	cmd.Flags().BoolVar(&options.Secrets, "secrets", false, "include the secrets with which messages to endpoints are signed")
 	cmd.Flags().DurationVar(&options.Patience, "patience", 20*time.Second, "how long a shelf may keep the backup waiting before that starts again")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		if backup.IsImport(args[0]) {
+		if backup.NamesImport(args[0]) {
 			return fmt.Errorf("%s would be taken for a file to import; a backup is a folder, so give it another name", args[0])
 		}
 		dest, err := backup.Open(args[0])
@@ -116,8 +116,8 @@ func newRestore() *cobra.Command {
 		Use:     "restore SOURCE",
 		GroupID: groupOperate,
 		Short:   "Fill a new, empty cluster from a backup, or from a file of JSON lines",
-		Long: `Fill a new, empty cluster of any size from a backup, or from a .jsonl or .jsonl.gz file with lines
-like {"key": "greeting", "value": "hello"}. Either may be a path or an s3:// URL.
+		Long: `Fill a new, empty cluster of any size from a backup, or from a file with lines like
+{"key": "greeting", "value": "hello"}, which may be gzipped. Either may be a path or an s3:// URL.
 
 All of the source is checked first. The cluster then serves nothing until it has every object.
 If the restore is interrupted, the same command finishes it. See docs/backup.md.`,

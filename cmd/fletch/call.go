@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 	"github.com/halden-market/fletch/library"
 )
 
@@ -75,7 +75,7 @@ func newDeploy() *cobra.Command {
 	shipped := cmd.Flags().Bool("library", false, "deploy a module that ships with Fletch: "+strings.Join(library.Names(), ", "))
 	cmd.MarkFlagsMutuallyExclusive("module", "library") // a library's follow-ups name their module
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		read := os.ReadFile
+		read := plaintext.ReadFile
 		if *shipped {
 			read = library.Source
 		}

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 func init() { commands = append(commands, newEndpoint) }
@@ -77,7 +77,7 @@ func readIfNamed(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := plaintext.ReadPEM(path) // which suits a secret too
 	return strings.TrimSpace(string(text)), err
 }
 

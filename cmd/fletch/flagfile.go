@@ -7,6 +7,8 @@ import (
 
 	"github.com/BurntSushi/toml"
 	"github.com/spf13/pflag"
+
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 const configFlag = "config"
@@ -27,8 +29,12 @@ func fillFlags(flags, known *pflag.FlagSet) (err error) {
 	if err != nil || path == "" {
 		return err
 	}
+	text, err := plaintext.ReadFile(path)
+	if err != nil {
+		return err
+	}
 	var file map[string]any
-	if _, err := toml.DecodeFile(path, &file); err != nil {
+	if err := toml.Unmarshal(text, &file); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	for name, value := range file {

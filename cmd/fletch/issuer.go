@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 func init() { commands = append(commands, newIssuer, newCORS, newWhoami) }
@@ -46,7 +46,7 @@ Its users can do only what the deployed modules allow them, with allow_call and 
 	flags.IntVar(&spec.Connections, "connections", 0, "the `number` that one user may have open at one proxy (default 16)")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) (err error) {
 		if *file != "" {
-			if spec.JWKS, err = os.ReadFile(*file); err != nil {
+			if spec.JWKS, err = plaintext.ReadFile(*file); err != nil {
 				return err
 			}
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 // remote is how a command reaches a cluster: by its flags, else by the
@@ -65,11 +66,11 @@ func (r *remote) connect() (*client.Client, error) {
 		return nil, hinted(fmt.Errorf("this is a question for one proxy, and there are %d to ask", len(config.URLs)), "name it with --url, or with --via in a cluster of `fletch dev`")
 	}
 	if r.tokenFile != "" {
-		token, err := os.ReadFile(r.tokenFile)
+		token, err := plaintext.ReadValue(r.tokenFile)
 		if err != nil {
 			return nil, err
 		}
-		config.Token = strings.TrimSpace(string(token))
+		config.Token = token
 	}
 	if config.Token == "" {
 		return nil, hinted(errors.New("no token"), "set FLETCH_TOKEN, or give --token-file")
@@ -87,7 +88,7 @@ func (r *remote) givenURLs() string {
 
 func (r *remote) readManifest(config *client.Config) error {
 	path := cmp.Or(r.manifest, ".fletch/cluster.json")
-	text, err := os.ReadFile(path)
+	text, err := plaintext.ReadFile(path)
 	if err != nil {
 		return hinted(fmt.Errorf("no cluster to talk to: %w", err), "start one with `fletch dev`, or set FLETCH_URL and FLETCH_TOKEN")
 	}

@@ -6,13 +6,13 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
 	"github.com/halden-market/fletch/internal/shell/server"
 	"github.com/halden-market/fletch/internal/shell/tracing"
@@ -89,7 +89,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Limits.Connections, "max-connections", 0, "the most client connections at once (default: 8192 for each GiB of --memory, up to 100000)")
 	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
-	flags.StringVar(&o.Tracing.Endpoint, "trace-endpoint", "", "the `URL` of an OpenTelemetry collector, for OTLP over HTTP (default: no traces)")
+	flags.StringVar(&o.Tracing.Endpoint, "trace-endpoint", "", "the `URL` of an OpenTelemetry collector, for OTLP over HTTP (default: by OTEL_EXPORTER_OTLP_ENDPOINT, or no traces)")
 	flags.Float64Var(&o.Tracing.Sample, "trace-sample", tracing.DefaultSample, "the `share` to trace of the operations that come without a traceparent")
 	flags.IntVar(&o.Tracing.Limit, "trace-limit", tracing.DefaultLimit, "the most `traces` a second: of that share, for services that ask, and for users who do")
 	flags.BoolVar(&o.Emulate, "emulate", false, "for tests: add the world's delays, and let admins switch on faults")
@@ -100,12 +100,11 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 	if err := fillFlags(flags, flags); err != nil {
 		return err
 	}
+	o.JoinToken = plaintext.Trim(o.JoinToken)
 	if o.joinTokenFile != "" && o.JoinToken == "" {
-		token, err := os.ReadFile(o.joinTokenFile)
-		if err != nil {
+		if o.JoinToken, err = plaintext.ReadValue(o.joinTokenFile); err != nil {
 			return err
 		}
-		o.JoinToken = strings.TrimSpace(string(token))
 	}
 	if pki.HostBytes(o.TLSNames) > pki.MostHostBytes {
 		return fmt.Errorf("the hosts of --tls-name have over %d KiB in all: use a wildcard, or --tls-cert", pki.MostHostBytes>>10)

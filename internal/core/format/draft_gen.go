@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "8b64996bba112d7e"
+const goldenDigest = "0134a910a7836fc2"

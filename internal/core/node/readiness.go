@@ -86,7 +86,8 @@ func (r readiness) vet(keys ...object.Key) *object.Outcome {
 
 func (r readiness) vetRegion(key object.Key) *object.Outcome {
 	if known, created := r.view.RegionReady(key); !known {
-		return refusal(object.Invalid, "the cluster has no region %q", key.Region())
+		return refusal(object.Invalid, "the cluster has no region %q. An @ in a key is always followed by the region where it is born; "+
+			"in a name, such as an e-mail address, write :40 for it", key.Region())
 	} else if !created {
 		return refusal(object.Unavailable, "region %q is still starting", key.Region())
 	}

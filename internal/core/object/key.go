@@ -28,7 +28,8 @@ func ParseKey(s string) (Key, error) {
 	}
 	name, region, born := strings.Cut(s, "@")
 	if !plain(name) || born && !plain(region) {
-		return "", fmt.Errorf("bad key %q: use A-Z a-z 0-9 _ . : / - and an optional @region at the end", s)
+		return "", fmt.Errorf("bad key %q: use A-Z a-z 0-9 _ . : / - and an optional @region at the end. "+
+			"Write any other byte as a colon and two hexadecimal digits, such as :40 for the @ of an e-mail address", s)
 	}
 	return Key(s), nil
 }

@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -24,6 +25,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 // Source is a backup or an import that has been read through and found whole.
@@ -80,10 +82,30 @@ func (r *blockReader) fill() {
 	}
 }
 
-// IsImport reports whether a location names one file of JSON lines, and not a backup.
-func IsImport(location string) bool {
-	return strings.HasSuffix(strings.TrimSuffix(location, ".gz"), ".jsonl")
+// NamesImport reports whether a location ends as files of JSON lines do.
+func NamesImport(location string) bool {
+	ending := path.Ext(strings.TrimSuffix(strings.ToLower(location), ".gz"))
+	return slices.Contains([]string{".jsonl", ".ndjson", ".ldjson", ".jsonlines", ".json"}, ending)
 }
+
+// isImport tells one file of JSON lines from a backup, which is a folder. S3 has only the name to go by.
+func isImport(location string) (bool, error) {
+	if strings.Contains(location, "://") {
+		return NamesImport(location), nil
+	}
+	info, err := os.Stat(cmp.Or(location, "."))
+	switch {
+	case err != nil:
+		return false, err
+	case !info.IsDir() && !info.Mode().IsRegular():
+		return false, fmt.Errorf("%s can be read only once, and an import is checked before it is loaded: save it to a file first", location)
+	}
+	return !info.IsDir(), nil
+}
+
+// errNoLines is what is wrong with a file whose very first line is no object.
+var errNoLines = errors.New(`an import has one JSON object on each line, like {"key": "greeting", "value": "hello"}, and a backup is a whole folder. ` +
+	`docs/backup.md shows how to convert CSV or a JSON array`)
 
 // Verify reads all of a backup, or of a file to import, and checks every sum and line.
 func Verify(ctx context.Context, location string, progress Progress) (*Source, error) {
@@ -93,12 +115,15 @@ func Verify(ctx context.Context, location string, progress Progress) (*Source, e
 // VerifyPatiently is Verify with another limit to the silence of S3, which also holds for the restore.
 func VerifyPatiently(ctx context.Context, location string, patience time.Duration, progress Progress) (*Source, error) {
 	s := &Source{}
-	if IsImport(location) {
+	oneFile, err := isImport(location)
+	if err != nil {
+		return nil, err
+	}
+	if oneFile {
 		dir, name := path.Split(location)
 		location = dir
 		s.files = []file{{name: name}}
 	}
-	var err error
 	if s.store, err = open(location, cmp.Or(patience, DefaultPatience)); err != nil {
 		return nil, err
 	}
@@ -226,8 +251,13 @@ func (s *Source) verifyImport(ctx context.Context, report Progress) error {
 		progress.add(1)
 		return nil
 	})
-	if err != nil {
+	if errors.As(err, new(unparsed)) && s.lines == 0 {
+		return errors.Join(err, errNoLines)
+	} else if err != nil {
 		return err
+	}
+	if s.lines == 0 {
+		return fmt.Errorf("%s has no objects, as after an export that failed, and a cluster takes only one restore", s.files[0].name)
 	}
 	delete(regions, "")
 	s.Regions = slices.Sorted(maps.Keys(regions))
@@ -244,11 +274,14 @@ func (s *Source) Each(ctx context.Context, yield func(*jsonl.Object) error) erro
 	return s.eachLine(ctx, parsed(yield))
 }
 
+// unparsed is the error of a line that is no object.
+type unparsed struct{ error }
+
 func parsed(yield func(*jsonl.Object) error) func([]byte) error {
 	return func(line []byte) error {
 		o, err := jsonl.Parse(line)
 		if err != nil {
-			return err
+			return unparsed{err}
 		}
 		return yield(o)
 	}
@@ -291,12 +324,12 @@ func (f *file) read(ctx context.Context, store Store, yield func([]byte) error) 
 }
 
 func (f *file) scan(ctx context.Context, r io.Reader, yield func([]byte) error) (err error) {
-	if strings.HasSuffix(f.name, ".gz") {
+	if strings.EqualFold(path.Ext(f.name), ".gz") {
 		if r, err = gzip.NewReader(r); err != nil {
 			return fmt.Errorf("%s: %w", f.name, err)
 		}
 	}
-	lines := bufio.NewScanner(r)
+	lines := bufio.NewScanner(plaintext.NewReader(r))
 	lines.Buffer(make([]byte, 1<<16), jsonl.MaxBatch-1)
 	number := 0
 	// After an error, a scanner still returns the piece of a line that it has.

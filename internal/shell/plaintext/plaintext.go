@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -41,8 +42,16 @@ func ReadValue(path string) (string, error) {
 	return Trim(string(saved)), err
 }
 
-// Getenv is os.Getenv, trimmed: a variable is often filled from a file, with that file's final newline.
-func Getenv(name string) string { return Trim(os.Getenv(name)) }
+// TrimEnvironment trims the variables whose names begin with one of the prefixes. A variable is often
+// filled from a file, with that file's final newline. They are changed in place, since libraries read some.
+func TrimEnvironment(prefixes ...string) {
+	for _, variable := range os.Environ() {
+		name, value, _ := strings.Cut(variable, "=")
+		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			_ = os.Setenv(name, Trim(value)) // the name was valid before
+		}
+	}
+}
 
 // Trim returns a value without a byte order mark, and without white space around it.
 func Trim(value string) string {

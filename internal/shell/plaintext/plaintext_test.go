@@ -38,7 +38,9 @@ func TestTextWithoutAMarkPassesByteForByte(t *testing.T) {
 
 func TestAVariableFilledFromAFileIsTrimmed(t *testing.T) {
 	t.Setenv("SECRET", "\ufeffsesame\r\n")
-	if got := Getenv("SECRET"); got != "sesame" {
+	t.Setenv("OTHER", " as it is\n")
+	TrimEnvironment("SEC")
+	if got := os.Getenv("SECRET") + os.Getenv("OTHER"); got != "sesame as it is\n" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 func (c *Config) ownCertificate() bool { return c.CertFile != "" || c.KeyFile != "" }
@@ -63,7 +64,7 @@ func (f *certificateFiles) current(*tls.ClientHelloInfo) (*tls.Certificate, erro
 		return f.good, nil
 	}
 	f.read = time.Now()
-	certificate, err := tls.LoadX509KeyPair(f.config.CertFile, f.config.KeyFile)
+	certificate, err := f.load()
 	switch {
 	case err == nil:
 		f.good = &certificate
@@ -73,4 +74,13 @@ func (f *certificateFiles) current(*tls.ClientHelloInfo) (*tls.Certificate, erro
 		f.config.Log.Warn("keeping the old certificate", "error", err)
 	}
 	return f.good, nil
+}
+
+func (f *certificateFiles) load() (tls.Certificate, error) {
+	chain, noChain := plaintext.ReadPEM(f.config.CertFile)
+	key, noKey := plaintext.ReadPEM(f.config.KeyFile)
+	if err := errors.Join(noChain, noKey); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(chain, key)
 }

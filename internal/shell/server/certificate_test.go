@@ -21,6 +21,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
 )
 
 const shopHost = "fletch.example.net"
@@ -138,6 +139,22 @@ func TestARenewedCertificateIsServedOnceItsKeyIsThereToo(t *testing.T) {
 	expect("after the renewal", renewed)
 	check(t, os.Remove(config.CertFile))
 	expect("without the file", renewed)
+}
+
+func TestACertificateAndItsKeyAreReadHoweverTheyWereSaved(t *testing.T) {
+	config, issuer := withOwnCertificate(t), sign(t, "issuer", nil)
+	leaf := sign(t, shopHost, issuer)
+	writeChain(t, config.CertFile, leaf, issuer)
+	writeKey(t, config.KeyFile, leaf)
+	chain, noChain := os.ReadFile(config.CertFile)
+	key, noKey := os.ReadFile(config.KeyFile)
+	check(t, errors.Join(noChain, noKey))
+	saved.Each(t, "both.pem", string(chain)+"\ufeff"+string(key), func(t *testing.T, path string) {
+		files := &certificateFiles{config: &Config{CertFile: path, KeyFile: path}}
+		if got, err := files.current(nil); err != nil || !got.Leaf.Equal(leaf.cert) || len(got.Certificate) != 2 {
+			t.Errorf("the chain is not served whole: %v", err)
+		}
+	})
 }
 
 func TestAMistakeInTheCertificatesFlagsIsExplained(t *testing.T) {

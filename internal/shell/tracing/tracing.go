@@ -6,15 +6,12 @@
 package tracing
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http/httptrace"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -41,7 +38,7 @@ const batchSpans = 128
 
 // Config says what is traced, and where the traces go.
 type Config struct {
-	// Endpoint is the URL of a collector for OTLP over HTTP. Without one, nothing is traced.
+	// Endpoint is the base URL of a collector for OTLP over HTTP. Without one, here or in OpenTelemetry's variables, nothing is traced.
 	//
 	// Traces tell where one slow operation spent its time. They are off because they need a
 	// collector. Turn them on if you have one: a sampled call takes 35 allocations or more in place
@@ -56,11 +53,18 @@ type Config struct {
 
 // Check says what is wrong with a config.
 func (c Config) Check() error {
-	u, err := url.Parse(c.Endpoint)
+	_, err := parseCollector("--trace-endpoint", c.Endpoint)
 	switch {
 	case c.Endpoint == "":
-	case err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https":
-		return fmt.Errorf("--trace-endpoint is a URL like http://collector:4318, not %q", c.Endpoint)
+		return nil
+	case err != nil:
+		return err
+	}
+	return c.checkAmounts()
+}
+
+func (c Config) checkAmounts() error {
+	switch {
 	case !(c.Sample >= 0 && c.Sample <= 1):
 		return errors.New("--trace-sample is from 0 to 1")
 	case c.Limit < 1:
@@ -93,15 +97,24 @@ func (a allowance) take(now time.Time) bool {
 	return true
 }
 
-// New starts a tracer, or returns nil if the config has no endpoint. The library also reads its
+// New starts a tracer, or returns nil if there is no collector. The library also reads its
 // usual variables, such as OTEL_EXPORTER_OTLP_HEADERS and OTEL_RESOURCE_ATTRIBUTES.
 func New(config Config, proxy, region string, registry prometheus.Registerer, log *slog.Logger) (*Tracer, error) {
-	if err := config.Check(); err != nil || config.Endpoint == "" {
+	if err := config.Check(); err != nil {
+		return nil, err
+	}
+	endpoint, err := config.collector()
+	if err != nil {
+		// The variables may be meant for every program on the machine, so they are no reason not to serve.
+		log.Warn("cannot export traces", "error", err)
+	}
+	if endpoint == nil {
+		return nil, nil
+	}
+	if err := config.checkAmounts(); err != nil {
 		return nil, err
 	}
 	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { log.Warn("cannot export traces", "error", err) }))
-	endpoint, _ := url.Parse(config.Endpoint)
-	endpoint.Path = cmp.Or(strings.TrimSuffix(endpoint.Path, "/"), "/v1/traces")
 	exporter, err := otlptracehttp.New(context.Background(), otlptracehttp.WithEndpointURL(endpoint.String()))
 	if err != nil {
 		return nil, err
