@@ -70,6 +70,7 @@ These three were written after the fact.
 | [outages](outages.md) | how every proxy learns within a second that a shelf cannot serve, and which attempts then end |
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
+| [epochs](epochs.md) | how an operation ID tells on which side of a recovery it was made |
 | [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |
 | [naming-the-outage](naming-the-outage.md) | how status, the console and the alert find the cause and its cure, without the atlas |
 | [backups](backups.md) | a cut by markers that messages carry, and a restore that serves nothing until it is whole |

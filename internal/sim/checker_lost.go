@@ -19,31 +19,22 @@ type losses struct {
 	zombies bool // some did
 	// unproved has the keys that a recovery may have set back.
 	unproved map[object.Key]bool
-	horizon  object.Millis // the latest of any recovery
-	// clocksMisled is set if wrong clocks may have let IDs of any date run, which no recovery can know of.
-	clocksMisled bool
-	// foreseeable is the latest date that right clocks allowed an ID when the first shelf was
-	// declared lost, or 0 before that. Every recovery must shut out the dates up to it.
-	foreseeable object.Millis
-	rebuilt     map[object.BucketID]bool
+	horizon  object.Millis                // the latest of any recovery
+	epochs   map[object.OpID]object.Epoch // of the IDs that have one
+	shutOut  object.Epoch                 // the latest of any recovery
 }
 
-// noteClocks is called before each entry is checked.
-func (l *losses) noteClocks(wall object.Millis, misled bool) {
-	l.clocksMisled = misled
-	if l.foreseeable == 0 && l.atlas.RecoveryEpoch() > 0 {
-		l.foreseeable = wall + millis(futureLimit-clockSlack)
+func (l *losses) noteEpoch(op *object.Operation) {
+	if op.Epoch != 0 {
+		l.epochs[op.ID] = op.Epoch
 	}
 }
-
-// unknowable reports whether only wrong clocks can have let an ID of some date run.
-func (l *losses) unknowable(date object.Millis) bool { return l.clocksMisled && date > l.foreseeable }
 
 func (l *losses) isUnproved(key object.Key) bool { return l.unproved[key] }
 
 // forgot reports whether a recovery may have taken an operation's receipt with it.
 func (c *Cluster) forgot(id object.OpID) bool {
-	return id.Time() <= c.checker.horizon || slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.Recovering() })
+	return id.Time() <= c.checker.horizon || c.checker.epochs[id] < c.checker.shutOut || slices.ContainsFunc(c.atlas.Shelves, func(s atlas.Shelf) bool { return s.Recovering() })
 }
 
 // forked reports whether voters have served on that an operator said were stopped. Nothing
@@ -96,6 +87,7 @@ func (w *checker) revive(s *shelf.State, c *shelf.Change) {
 	}
 	w.writeOff(s, c.Revive.Buckets)
 	w.horizon = max(w.horizon, found.Horizon)
+	w.shutOut = w.atlas.Epoch()
 	for _, source := range found.Sources {
 		w.void[source.Shelf] = true
 	}
@@ -106,26 +98,14 @@ func (w *checker) revive(s *shelf.State, c *shelf.Change) {
 // mustOutdo checks that a name continues from higher counts than it has ever had.
 func (w *checker) mustOutdo(next shelf.HighWater, key object.Key) {
 	for _, last := range []*object.Object{w.current[key].Object, w.retired[key]} {
-		if last != nil && (next.Version <= last.Version || next.Moves <= last.Moves+1 || !w.covers(next.Dropped, last.Dropped, true)) {
+		if last != nil && (next.Version <= last.Version || next.Moves <= last.Moves+1 || !covers(next.Dropped, last.Dropped)) {
 			violate("%s goes on from %s after %s", key, brief(next), brief(last))
 		}
 	}
 }
 
-// covers reports whether a name still shuts out the IDs that it did. A recovery cannot
-// know of the dates that wrong clocks put far ahead.
-func (w *checker) covers(next, last object.Dates, recovered bool) bool {
-	if !recovered || !w.clocksMisled {
-		return next.Covers(last)
-	}
-	known := object.Dates{Through: last.Through}
-	for _, span := range last.Later {
-		if !w.unknowable(span.First) {
-			known.Later = append(known.Later, object.Span{First: span.First, Last: min(span.Last, w.foreseeable)})
-		}
-	}
-	return next.Covers(known)
-}
+// covers reports whether a name still shuts out the IDs that it did. A later epoch shuts out all that have run.
+func covers(next, last object.Dates) bool { return next.Epoch > last.Epoch || next.Covers(last) }
 
 // mustRemember checks that no operation that truly ran on an object can run on its revival.
 func (w *checker) mustRemember(next *object.Object) {
@@ -134,7 +114,7 @@ func (w *checker) mustRemember(next *object.Object) {
 		return
 	}
 	for _, r := range last.Receipts {
-		if _, has := next.Receipt(r.ID); !has && !next.Dropped.Has(r.ID.Time()) && !w.unknowable(r.ID.Time()) {
+		if _, has := next.Receipt(r.ID); !has && w.epochs[r.ID] >= next.Dropped.Epoch {
 			violate("%s was recovered without a trace of operation %v, which could run again", next.Key, r.ID)
 		}
 	}
@@ -155,7 +135,6 @@ func (w *checker) mustBeGone(id object.BucketID) {
 func (w *checker) writeOff(s *shelf.State, buckets []shelf.PackedBucket) {
 	for _, b := range buckets {
 		w.createdBuckets[b.ID.Region] = true
-		w.rebuilt[b.ID] = true
 	}
 	for _, key := range slices.Sorted(maps.Keys(w.current)) {
 		if !slices.ContainsFunc(buckets, func(b shelf.PackedBucket) bool { return b.ID == key.Bucket() }) {

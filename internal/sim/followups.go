@@ -84,7 +84,7 @@ func (j *jobs) submit() {
 	args, _ := json.Marshal(first)
 	id := j.newID()
 	j.cluster.followUps.asked[id] = j.cluster.now
-	j.send(&object.Operation{ID: id, Keys: first.Keys, Writes: uint8(first.Writes), Call: &object.Call{Module: jobsModule, Function: "run", Args: args}})
+	j.send(&object.Operation{ID: id, Epoch: j.cluster.atlas.Epoch(), Keys: first.Keys, Writes: uint8(first.Writes), Call: &object.Call{Module: jobsModule, Function: "run", Args: args}})
 }
 
 // newJob draws one with all its descendants. Half of those name their maker's first key.
@@ -242,7 +242,7 @@ func (c *Cluster) StepWithID(m *Machine, id object.OpID, found node.Carried, act
 	if t := c.followUps.byID[found.FollowUp.ID]; t != nil && action == object.DropFollowUp {
 		t.dispensable = true
 	}
-	op := &object.Operation{ID: id, Keys: []object.Key{found.Carrier}, Writes: 1, Step: &object.Step{Action: action, FollowUp: found.FollowUp.ID}}
+	op := &object.Operation{ID: id, Epoch: c.atlas.Epoch(), Keys: []object.Key{found.Carrier}, Writes: 1, Step: &object.Step{Action: action, FollowUp: found.FollowUp.ID}}
 	c.clocks.noteID(op.ID.Time(), c.Wall(), c.now)
 	m.Submit(op, 3*time.Second, done)
 }

@@ -4,20 +4,15 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // TestRecoveryAfterClocksThatWereAheadEndsInTime is a seed of TestRecoveryUnderLoad in which all clocks were
-// 68 s ahead. Any change to the core may make the seed play otherwise, and so pass.
+// 68 s ahead.
 func TestRecoveryAfterClocksThatWereAheadEndsInTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("make test-all runs this")
 	}
 	t.Parallel()
-	if knownbug.MayFail(t, 313, "it waits for its horizon: not settled after 1m30s") {
-		return
-	}
 	w := newRecoveryTrial(31492013, destroyed, false)
 	err := w.guarded(w.play)
 	if err != nil && w.checker.horizon > w.Wall() {
@@ -28,15 +23,12 @@ func TestRecoveryAfterClocksThatWereAheadEndsInTime(t *testing.T) {
 }
 
 // TestRecoveryAfterClocksThatWereMinutesAheadSettles is a seed of TestRecoveryUnderLoad in which clocks were
-// 388 s ahead. Any change to the core may make it another seed in effect, so the mark takes any failure of it.
+// 388 s ahead.
 func TestRecoveryAfterClocksThatWereMinutesAheadSettles(t *testing.T) {
 	if testing.Short() {
 		t.Skip("make test-all runs this")
 	}
 	t.Parallel()
-	if knownbug.MayFail(t, 345, "the seed fails.*") {
-		return
-	}
 	w := newRecoveryTrial(733030, destroyed, false)
 	if err := w.guarded(w.play); err != nil {
 		t.Fatalf("the seed fails (before its horizon: %v): %v", w.checker.horizon > w.Wall(), err)

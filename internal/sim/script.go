@@ -76,7 +76,7 @@ func (c *Cluster) NewID() object.OpID {
 
 // Write makes a transaction that gets some objects and gives them new values.
 func (c *Cluster) Write(values map[object.Key]string) *object.Operation {
-	op := &object.Operation{ID: c.NewID(), Keys: slices.Sorted(maps.Keys(values)), Writes: uint8(len(values)), Txn: &object.Txn{}}
+	op := &object.Operation{ID: c.NewID(), Epoch: c.atlas.Epoch(), Keys: slices.Sorted(maps.Keys(values)), Writes: uint8(len(values)), Txn: &object.Txn{}}
 	for i, key := range op.Keys {
 		op.Txn.Get = append(op.Txn.Get, uint8(i))
 		op.Txn.Put = append(op.Txn.Put, object.Put{Key: uint8(i), Value: []byte(values[key])})
@@ -87,7 +87,7 @@ func (c *Cluster) Write(values map[object.Key]string) *object.Operation {
 // Call makes a call of a procedure.
 func (c *Cluster) Call(module, function string, write, read []object.Key, args json.RawMessage) *object.Operation {
 	return &object.Operation{
-		ID: c.NewID(), Keys: slices.Concat(write, read), Writes: uint8(len(write)),
+		ID: c.NewID(), Epoch: c.atlas.Epoch(), Keys: slices.Concat(write, read), Writes: uint8(len(write)),
 		Call: &object.Call{Module: module, Function: function, Args: args},
 	}
 }

@@ -57,12 +57,13 @@ def peek(objects, args, ctx):
 func (us *users) anywhere() *Machine { return pick(us.rng, us.cluster.machines...) }
 
 func (us *users) call() {
+	epoch := us.cluster.atlas.Epoch()
 	id, key := object.NewOpID(us.cluster.Wall(), us.rng.Uint64(), us.rng.Uint64()), pick(us.rng, us.clients.keys...)
 	for n := range userCount {
 		var first *object.Outcome
 		for attempt := range us.rng.count(1, 3) {
 			user := &object.User{Subject: strconv.Itoa(n), Claims: []object.Claim{{Name: "token", Value: strconv.Itoa(attempt)}}}
-			op := &object.Operation{ID: user.OwnID(id), Keys: []object.Key{key}, Writes: 1, Caller: object.Caller(n + 1), User: user, Call: &object.Call{Module: "club", Function: "peek"}}
+			op := &object.Operation{ID: user.OwnID(id), Epoch: epoch, Keys: []object.Key{key}, Writes: 1, Caller: object.Caller(n + 1), User: user, Call: &object.Call{Module: "club", Function: "peek"}}
 			us.clients.later(us.rng.scale(time.Millisecond, 4*time.Second), func() {
 				us.anywhere().Submit(op, time.Second, func(a node.Answer) {
 					us.judge(n, a.Outcome, first)

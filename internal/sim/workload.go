@@ -130,7 +130,7 @@ func (w *workload) operation(first object.Key) *object.Operation {
 }
 
 func (w *workload) operationOn(id object.OpID, keys []object.Key) *object.Operation {
-	op := &object.Operation{ID: id, Keys: keys}
+	op := &object.Operation{ID: id, Epoch: w.cluster.atlas.Epoch(), Keys: keys}
 	op.Writes = uint8(w.rng.count(1, len(op.Keys)))
 	switch n := w.rng.IntN(10); {
 	case n < 3:

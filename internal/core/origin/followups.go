@@ -126,5 +126,5 @@ func (s *survey) page() (p FollowUpPage) {
 // NoProcedure if there is none.
 func (o *Origin) Outcome(id object.OpID, key object.Key, timeout time.Duration, done func(*wire.Answer)) {
 	none := object.Outcome{Status: object.NoProcedure, Detail: "no outcome is known"}
-	o.submitter.recall(id, key, wire.AnyRequest, none, timeout, done)
+	o.submitter.recall(id, o.submitter.env.View.Epoch(), key, wire.AnyRequest, none, timeout, done)
 }

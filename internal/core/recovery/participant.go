@@ -88,9 +88,6 @@ func (p *Participant) Tick() {
 	case p.coordinator != nil && p.coordinator.round.Epoch == view.RecoveryEpoch():
 		p.plan = p.coordinator.tick()
 		if p.plan != nil {
-			// A lost shelf may have been the only one to save another's dates. They are logged before
-			// the plan, so the report that ends the recovery also brings them to the atlas.
-			p.leader.SaveDates(p.coordinator.ahead)
 			p.coordinator = nil
 		}
 	case p.idleAt != view.Version:
@@ -124,9 +121,6 @@ func (p *Participant) Report(report atlas.ShelfReport) atlas.ShelfReport {
 	if recovered == nil || len(recovered.Sources) == 0 || !p.env.View.IsRecovering(p.leader.ID()) {
 		return report
 	}
-	// The recovery is over only when fresh IDs can run on what it revived.
-	if wall, known := p.leader.Wall(); known && wall > recovered.Horizon {
-		report.Recovery = recovered
-	}
+	report.Recovery = recovered
 	return report
 }
