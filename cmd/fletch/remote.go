@@ -70,6 +70,9 @@ func (r *remote) connect() (*client.Client, error) {
 		if err != nil {
 			return nil, err
 		}
+		if token == "" {
+			return nil, fmt.Errorf("%s has no token: it is empty", r.tokenFile)
+		}
 		config.Token = token
 	}
 	if config.Token == "" {

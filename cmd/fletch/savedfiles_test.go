@@ -67,6 +67,10 @@ func TestFilesAreReadHoweverTheyWereSaved(t *testing.T) {
 		})
 	}
 
+	expectRun(t, "[\n1,\n]", []string{"put", "k", "-"}, 1, "is not JSON: line 3")
+	expectRun(t, "", []string{"put", "k", "-"}, 1, "is not JSON: line 1")
+	expectRun(t, "", []string{"put", "k", "1", "--token-file", os.DevNull}, 1, "it is empty")
+
 	t.Run("variables that were filled from files", func(t *testing.T) {
 		for _, name := range []string{"FLETCH_URL", "FLETCH_CA", "FLETCH_TOKEN"} {
 			t.Setenv(name, "\ufeff"+os.Getenv(name)+"\r\n")
