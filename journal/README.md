@@ -74,6 +74,7 @@ These three were written after the fact.
 | [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |
 | [naming-the-outage](naming-the-outage.md) | how status, the console and the alert find the cause and its cure, without the atlas |
 | [backups](backups.md) | a cut by markers that messages carry, and a restore that serves nothing until it is whole |
+| [freezing-formats](freezing-formats.md) | a draft named by its golden files, and tests against the real first release |
 | [upgrades](upgrades.md) | formats that only grow, a cluster version that rises in two steps, and where a test gets its second release |
 | [changing-voters](changing-voters.md) | how a write was lost, and who may erase a replica |
 | [wrong-clocks](wrong-clocks.md) | remembering which IDs are too old, when clocks have jumped |

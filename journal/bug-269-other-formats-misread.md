@@ -10,6 +10,6 @@ Found by: the check of the promises (LIVE-7, OPS-9)
 
 **Fix.** Both now come from `format.Layout`, which is 3. A peer or a data folder of another layout is refused. A test fails if a golden file changes and the layout does not. After the first release the layout stays, and cluster versions do this job. Backups have no layout: their format has not changed, and they are the way across.
 
-**Tests.** `TestABuildOfAnEarlierLayoutIsNotHeard`, `TestAStoreOfTheSecondLayoutIsRefused`, `TestGoldenFilesChangeOnlyWithTheLayout`.
+**Tests.** `TestABuildOfAnEarlierLayoutIsNotHeard`, `TestAStoreOfTheSecondLayoutIsRefused`, `TestTheDraftChangesWithEveryChangeOfFormat`. Since the first release, [drafts](freezing-formats.md) do the job between unreleased builds.
 
 **Cost.** Format: no earlier build's proxy or data folder is accepted, even if its formats happen to be the same. Such a build says only "tls: no application protocol" of a newer peer.

@@ -37,6 +37,8 @@ that a stranded shelf is waiting for, and "every proxy" is a rule that needs no 
 cut at the first step. This assumes, like [all else](../docs/guarantees.md#old-disks), that old disks come one at a time: a second proxy on an old disk could relay frames to the first, until it has the atlas.
 
 ## Two real builds
+This and the next section tell of the time before the first release. [freezing-formats](freezing-formats.md) has what came after.
+
 | Option | Verdict |
 |---|---|
 | The last release, by its tag | There is none yet, and a clone has no tags. `make upgrade FROM=PROGRAM` takes its program once there is |
