@@ -37,6 +37,7 @@ type Client struct {
 	limit int64
 	open  atomic.Int64
 	pools sync.Map // by URL
+	clock clusterClock
 
 	garbled atomic.Pointer[string]
 }
@@ -77,9 +78,13 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	if c.Direct {
 		conn.request = addHeader(conn.request, "Fletch-Direct: 1\r\n")
 	}
+	conn.request = c.clock.date(conn.request)
 	if err := conn.exchange(ctx, response); err != nil {
 		p.broke(conn)
 		return failure(object.TimedOut, err)
+	}
+	if response.StatusCode() == fasthttp.StatusOK && op.Kind != workload.FollowUp {
+		c.clock.learn(response.Header.Peek("Fletch-Time"), conn.used)
 	}
 	p.put(conn, response.ConnectionClose() || ctx.Err() != nil)
 	reply, err := parse(&op.Operation, response)
