@@ -132,6 +132,7 @@ These three were written after the fact.
 | [breaking-the-rules](breaking-the-rules.md) | showing that the tests would notice a broken rule |
 | [observing](observing.md) | graphs in the console without a database, and traces that travel with their request |
 | [load-generator](load-generator.md) | load that is on time and does not flatter |
+| [bigger-generators](bigger-generators.md) | what a generator and the checker cost for each core, and why files were the limit |
 | [stuck-operations](stuck-operations.md) | how the generator turned one stranded shelf into everybody's wait |
 | [dealing-the-load](dealing-the-load.md) | why each generator has a part of every region |
 | [series](series.md) | many runs on rented machines, each checked while the next one plays |

@@ -33,6 +33,8 @@ type Config struct {
 	// Shared says that the machine makes load too. Its proxies then run at a lower
 	// priority, so that they cannot ease their load by starving the generator.
 	Shared bool
+	// Cores, if there are any, are dealt to the proxies in turn. Each then runs on its one alone, by taskset.
+	Cores []string
 }
 
 // None is the argument or the reply of a call that has none.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -28,6 +29,8 @@ import (
 // Plan is a generator's share of a run.
 type Plan struct {
 	Run string
+	// Number tells the generators of a run apart, which may share a folder.
+	Number int
 	Access
 	// Layout is a workload.Layout as JSON, which unlike gob tells 0 from nothing.
 	Layout []byte
@@ -106,7 +109,7 @@ func (g *Generator) Prepare(plan Plan, _ *None) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err == nil && g.work == nil {
-		g.work, err = newWork(plan, filepath.Join(dir, "history"), g.agent.config.Tune)
+		g.work, err = newWork(plan, filepath.Join(dir, "history-"+strconv.Itoa(plan.Number)), g.agent.config.Tune)
 	}
 	return err
 }
@@ -235,8 +238,10 @@ func (w *work) logIn() (err error) {
 	if err := json.Unmarshal(w.plan.IssuerKey, key); err != nil {
 		return err
 	}
-	w.client.Tokens, err = rest.SignTokens(key, w.shoppers)
-	return err
+	if w.client.Tokens, err = rest.SignTokens(key, w.shoppers); err != nil {
+		return err
+	}
+	return w.crowd.LogIn(func(subject string) (string, error) { return rest.SignToken(key, subject) })
 }
 
 func (w *work) finish(err error) {

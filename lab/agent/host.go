@@ -161,6 +161,9 @@ func (h *Host) proxy(spec dev.Spec) (p *proxy, isNew bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
+	if cores := h.agent.config.Cores; len(cores) > 0 {
+		process.Argv = append([]string{"taskset", "-c", cores[len(h.proxies)%len(cores)]}, process.Argv...)
+	}
 	h.proxies[spec.Name] = &proxy{Process: process}
 	return h.proxies[spec.Name], true, nil
 }

@@ -99,7 +99,8 @@ func measure(ctx context.Context, site *site, db database, layout *workload.Layo
 	driver := load.New(load.Config{
 		System: front, Shoppers: layout.Shoppers(allRegions(layout)), Directory: directory(layout), History: writer, Delays: true,
 	})
-	r.Phases, err = play(ctx, driver, site, front, layout)
+	phases, err := play(ctx, driver, site, front, layout)
+	r.SetPhases(phases)
 	if err = errors.Join(err, writer.Close(), site.checkAlive()); err != nil {
 		return nil, err
 	}

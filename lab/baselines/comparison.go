@@ -114,6 +114,11 @@ func (c *Comparison) judge(row Row) {
 // String is the comparison for people. Its last line is "ok" or "FAILED".
 func (c *Comparison) String() string {
 	var out strings.Builder
+	for _, e := range c.Entries {
+		if e.Report != nil && e.Report.GeneratorLate != "" {
+			out.WriteString(e.System + ": " + e.Report.GeneratorLate + "\n")
+		}
+	}
 	columns := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
 	for i, row := range c.Rows {
 		if i == 0 || row.Phase != c.Rows[i-1].Phase {

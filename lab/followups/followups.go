@@ -21,9 +21,9 @@ import (
 // clockSlack is how far the clocks of two shelves may differ before a call counts as early.
 const clockSlack = 500 * time.Millisecond
 
-// usualWait is the longest that a call's maker is taken to have waited before it ran. A call that is
-// asked about too soon is only asked about again.
-const usualWait = time.Second
+// longestWait bounds how long a call's maker is taken to have waited before it ran, since its outcome
+// may have been learned minutes later. A call that is asked about too soon is only asked about again.
+const longestWait = 30 * time.Second
 
 // Ledger has the calls that are known to be scheduled, and have not been asked about. Any goroutine may use it.
 type Ledger struct {
@@ -49,7 +49,7 @@ func (l *Ledger) Enter(op *workload.Op, r *history.Record) {
 			continue
 		}
 		delay := time.Duration(f.Due()-r.Outcome.Context.Now) * time.Millisecond
-		call := op.Scheduled(f, op.Earliest+max(delay-clockSlack, 0), op.Earliest+min(r.Answered-op.Earliest, usualWait)+delay)
+		call := op.Scheduled(f, op.Earliest+max(delay-clockSlack, 0), op.Earliest+min(r.Answered-op.Earliest, longestWait)+delay)
 		l.mu.Lock()
 		l.calls = append(l.calls, call)
 		l.mu.Unlock()

@@ -83,6 +83,9 @@ type Rules struct {
 	Timeout time.Duration // before giving up
 
 	loyal bool // never turn to another proxy
+	// longestPause, unless it is 0, cuts Retry-After short. That is for the lab's own work, which has few
+	// operations under way: a proxy that was full for a moment would have its last ones wait for seconds.
+	longestPause time.Duration
 }
 
 // Driver plays some regions' shoppers. Call Load, Play, Resolve and Audit in that
@@ -109,11 +112,12 @@ type Driver struct {
 	// interrupted counts the attempts that lost their connections to others.
 	interrupted atomic.Int64
 
-	mu        sync.Mutex
-	samples   [][]report.Sample
-	checkouts Histogram
-	unknown   []*workload.Op
-	failures  map[object.Status]report.Failure
+	mu           sync.Mutex
+	samples      [][]report.Sample
+	checkouts    Histogram
+	late, failed int64
+	unknown      []*workload.Op
+	failures     map[object.Status]report.Failure
 }
 
 // New makes a driver.
@@ -162,7 +166,7 @@ func (d *Driver) Audit(ctx context.Context) error {
 // setupWidth is how many transactions a proxy is given at once, to load or to read back. Each
 // waits for another region, so it takes many to keep the proxy busy.
 func (d *Driver) setupWidth() int {
-	const least, most = 16, 96
+	const least, most = 16, 48
 	if !d.config.Batches {
 		return least
 	}
@@ -172,6 +176,7 @@ func (d *Driver) setupWidth() int {
 func (d *Driver) setupRules() Rules {
 	rules := d.config.Rules
 	rules.Timeout *= 2
+	rules.longestPause = 250 * time.Millisecond
 	return rules
 }
 

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -209,7 +210,7 @@ func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 		f.throttled++
 		f.stay = from == f.target
 	}
-	pause := reply.RetryAfter
+	pause := min(reply.RetryAfter, cmp.Or(f.rules.longestPause, reply.RetryAfter))
 	if f.attempts >= quickTries {
 		pause = max(pause, retryPause)
 	}

@@ -35,7 +35,12 @@ func (d *Driver) Play(ctx context.Context, start time.Duration) error {
 		p.offer(ctx, arrival)
 	}
 	d.lag.Store(0)
-	p.waiting.Wait()
+	ended := make(chan struct{})
+	go func() { p.waiting.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-ctx.Done(): // one that was told to retry later may sleep for half a minute
+	}
 	return ctx.Err()
 }
 
@@ -115,6 +120,9 @@ func (d *Driver) note(s report.Sample) {
 	}
 	page := &d.samples[len(d.samples)-1]
 	*page = append(*page, s)
+	if s.HeldBack || s.Late > report.MicrosOf(report.LateAfter) {
+		d.late++
+	}
 	if s.Class.Activity == workload.Buying && (!s.Rejected || s.Outlasted) {
 		d.checkouts.add(s.Wait)
 	}

@@ -12,15 +12,17 @@ import (
 // Progress is what a driver has done so far.
 type Progress struct {
 	Offered, Answered int64 // operations of Play
-	Objects           int64 // loaded, and then audited
-	Checkouts         Histogram
+	// Late counts those of them that the generator sent late or held back, and Failed the attempts that failed.
+	Late, Failed int64
+	Objects      int64 // loaded, and then audited
+	Checkouts    Histogram
 }
 
 // Progress may be called at any time.
 func (d *Driver) Progress() Progress {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return Progress{d.offered.Load(), d.answered.Load(), d.setupKeys.Load(), d.checkouts}
+	return Progress{d.offered.Load(), d.answered.Load(), d.late, d.failed, d.setupKeys.Load(), d.checkouts}
 }
 
 // Add adds another driver's progress to p, or with sign -1 takes an earlier
@@ -28,6 +30,8 @@ func (d *Driver) Progress() Progress {
 func (p *Progress) Add(q *Progress, sign int64) {
 	p.Offered += sign * q.Offered
 	p.Answered += sign * q.Answered
+	p.Late += sign * q.Late
+	p.Failed += sign * q.Failed
 	p.Objects += sign * q.Objects
 	for i, n := range q.Checkouts {
 		p.Checkouts[i] += sign * n
@@ -42,6 +46,7 @@ var failureNames = map[object.Status]string{
 func (d *Driver) noteFailure(o object.Outcome) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.failed++
 	d.failures[o.Status] = report.Failure{Kind: failureNames[o.Status], Count: d.failures[o.Status].Count + 1, Example: o.Detail}
 }
 

@@ -21,10 +21,12 @@ import (
 
 // Report is the outcome of a run. docs/lab.md explains each field.
 type Report struct {
-	OK         bool     `json:"ok"`
-	Violations []string `json:"violations"`
-	CheckedOps int      `json:"checked_ops"`
-	UnknownOps int      `json:"unknown_ops"`
+	// GeneratorLate is empty if the load was sent on time. It comes first, so that no reader misses it.
+	GeneratorLate string   `json:"generator_late,omitempty"`
+	OK            bool     `json:"ok"`
+	Violations    []string `json:"violations"`
+	CheckedOps    int      `json:"checked_ops"`
+	UnknownOps    int      `json:"unknown_ops"`
 	// Warnings say where the measurement fell short. They break no promise.
 	Warnings []string `json:"warnings"`
 	Run      Run      `json:"run"`

@@ -8,9 +8,12 @@ import (
 	"text/tabwriter"
 )
 
-// String is the report in short, for people. Its last line is "ok" or "FAILED".
+// String is the report in short, for people. Its first line says so if the generator was late, and its last is "ok" or "FAILED".
 func (r *Report) String() string {
 	var out strings.Builder
+	if r.GeneratorLate != "" {
+		out.WriteString(r.GeneratorLate + "\n")
+	}
 	for i := range r.Phases {
 		fmt.Fprintf(&out, "\nphase %d: %s", i+1, r.Phases[i].String())
 	}

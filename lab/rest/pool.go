@@ -100,6 +100,8 @@ func newPool(client *Client, url string) *pool {
 	if scheme == "https" {
 		p.tls = client.tls.Clone()
 		p.tls.ServerName, _, _ = net.SplitHostPort(host)
+		// The post-quantum exchange would cost a third more, just when a stall needs new connections.
+		p.tls.CurvePreferences = []tls.CurveID{tls.X25519}
 		// Sessions are kept by name, so the proxies of one machine would displace each other's.
 		p.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}

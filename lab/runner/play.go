@@ -49,20 +49,47 @@ func (c *runner) play(ctx context.Context) {
 func (c *runner) measure(ctx context.Context, start time.Time) {
 	readings := make([][]report.Cost, len(c.Layout.Phases)+1)
 	var all sync.WaitGroup
+	var before load.Progress
 	for i := range readings {
 		if !fleet.Sleep(ctx, time.Until(start.Add(c.Layout.Start(i)))) {
 			break
 		}
+		lately := c.progressSince(ctx, &before)
 		all.Go(func() {
 			var silent int
 			readings[i], silent = c.fleet.Measure(ctx)
 			if silent > 0 {
 				c.warn("%d machines did not report their costs at %v", silent, c.Layout.Start(i))
 			}
+			if i > 0 && c.PhaseEnded != nil {
+				c.PhaseEnded(Reading{i - 1, lately, readings[i]})
+			}
 		})
 	}
 	all.Wait()
 	c.costs = readings[1:]
+}
+
+// Reading is what happened while a phase lasted, whenever those operations were due.
+type Reading struct {
+	Phase int // from 0
+	load.Progress
+	Costs []report.Cost
+}
+
+// progressSince asks the generators at once, if anybody wants readings, and brings before up to date.
+func (c *runner) progressSince(ctx context.Context, before *load.Progress) (lately load.Progress) {
+	if c.PhaseEnded == nil {
+		return lately
+	}
+	var total load.Progress
+	for _, g := range c.generators {
+		if state, err := ask[agent.State](ctx, g, "Poll", agent.None{}); err == nil { // otherwise the play fails too
+			total.Add(&state.Progress, 1)
+		}
+	}
+	lately, *before = since(*before, total), total
+	return lately
 }
 
 // stage takes all generators through a stage, and shows how it goes.

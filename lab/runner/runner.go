@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -43,7 +44,7 @@ type Config struct {
 	Issuer   *issuer.Key
 	Machines []*fleet.Machine
 	// Generators are each dealt some proxies' shoppers, or with GeneratorPerRegion one
-	// region's. There must be no more than regions.
+	// region's.
 	Generators         []*agent.Link
 	GeneratorPerRegion bool
 	// WatcherGenerators is how many of the last Generators play all watchers, and nothing else.
@@ -57,6 +58,8 @@ type Config struct {
 	Backup  Backup
 	// Progress gets a running account, unless it is nil.
 	Progress io.Writer
+	// PhaseEnded, unless it is nil, hears what each phase came to as soon as it is over.
+	PhaseEnded func(Reading)
 	// These are called, unless nil, as soon as the run has no more use for those machines.
 	ReleaseProxies, ReleaseGenerators func()
 }
@@ -254,6 +257,7 @@ func (c *runner) prepare(ctx context.Context) error {
 	}
 	return c.each(func(g *generator) error {
 		plan := plan
+		plan.Number = slices.Index(c.generators, g)
 		plan.Share = g.share
 		plan.WatcherShare = g.watcherShare
 		if _, err := agent.Retry[agent.None](ctx, g.link, c.WaitLimit, "Generator.Prepare", plan); err != nil {

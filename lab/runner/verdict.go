@@ -75,7 +75,7 @@ func (c *runner) tally() error {
 	defer c.timed("tally")()
 	samples, err := gather(c, func(g *generator) ([]report.Sample, error) { return g.takeSamples(), nil })
 	r := &c.report
-	r.Phases = report.Phases(&c.Layout.Workload, samples)
+	r.SetPhases(report.Phases(&c.Layout.Workload, samples))
 	for i := range r.Phases {
 		r.Phases[i].Charge(c.costs[i])
 		c.warnOfLoad(i+1, &r.Phases[i])
@@ -107,7 +107,7 @@ func (c *runner) tallyWatchers() {
 
 // warnOfLoad warns of a phase whose load was not quite the workload's.
 func (c *runner) warnOfLoad(number int, p *report.Phase) {
-	if p.Lateness.P99 > 10 {
+	if p.Lateness.P99 > report.Ms(report.LateAfter) {
 		c.warn("phase %d: the generator was late by %v ms at p99, for want of cores or connections", number, p.Lateness.P99)
 	}
 	if p.HeldBack > 0 {

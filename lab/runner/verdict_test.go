@@ -20,6 +20,7 @@ import (
 
 var (
 	peakSeconds = flag.Float64("peak.seconds", 1, "how long BenchmarkVerdict's run stays at peak")
+	peakFile    = flag.String("peak.workload", "", "a workload for BenchmarkVerdict to play whole, with the exact shop and no trouble")
 	peakDir     = flag.String("peak.dir", "", "where BenchmarkVerdict keeps its histories, so that a second run measures only the verdict")
 )
 
@@ -32,9 +33,15 @@ func BenchmarkVerdict(b *testing.B) {
 	must(b, err)
 	w.Phases = w.Phases[len(w.Phases)-1:]
 	w.Phases[0].Seconds = *peakSeconds
+	if *peakFile != "" {
+		w, err = workload.Read(*peakFile)
+		must(b, err)
+	}
 	layout, err := w.Lay(40, 10)
 	must(b, err)
-	layout.UsePlainShop()
+	if *peakFile == "" {
+		layout.UsePlainShop()
+	}
 	files := writeHistories(b, layout, cmp.Or(*peakDir, b.TempDir()), generators)
 
 	config := Config{Layout: layout}
@@ -46,21 +53,21 @@ func BenchmarkVerdict(b *testing.B) {
 		config.Generators = append(config.Generators, s.Link())
 	}
 	c := newRunner(config, nil)
-	plan := agent.Plan{Run: c.run}
+	plan := agent.Plan{Run: c.run, WatcherShare: layout.Whole()}
 	plan.Layout, err = json.Marshal(layout)
 	must(b, err)
 	for i, g := range c.generators {
 		plan.Share = g.share
 		_, err := ask[agent.None](b.Context(), g, "Prepare", plan)
 		must(b, err)
-		own := filepath.Join(dirs[i], c.run, "history")
+		own := filepath.Join(dirs[i], c.run, "history-0")
 		must(b, os.Remove(own))
 		must(b, os.Symlink(files[i], own))
 	}
 
 	for b.Loop() {
 		began := time.Now()
-		samples, _ := gather(c, func(*generator) ([]report.Sample, error) { return drawSamples(&w.Phases[0], generators), nil })
+		samples, _ := gather(c, func(*generator) ([]report.Sample, error) { return drawSamples(w, generators), nil })
 		report.Phases(w, samples)
 		b.ReportMetric(time.Since(began).Seconds(), "tally-s")
 		must(b, c.fetch(b.Context()))
@@ -86,9 +93,13 @@ func writeHistories(b *testing.B, layout *workload.Layout, dir string, generator
 		must(b, err)
 		writers = append(writers, w)
 	}
+	var trouble synthetic.Trouble
+	if layout.Plain { // the exact shop needs every outcome
+		trouble = synthetic.Trouble{From: layout.Length() / 10, For: 35 * time.Second, Delay: 2 * time.Second, Dropped: 0.05, Unanswered: 0.01}
+	}
 	must(b, synthetic.Play(synthetic.Config{
 		Layout:  layout,
-		Trouble: synthetic.Trouble{From: layout.Length() / 10, For: 35 * time.Second, Delay: 2 * time.Second, Dropped: 0.05, Unanswered: 0.01},
+		Trouble: trouble,
 		Record:  func(region int, r *history.Record) { writers[region%generators].Write(r) },
 	}))
 	for _, w := range writers {
@@ -98,11 +109,15 @@ func writeHistories(b *testing.B, layout *workload.Layout, dir string, generator
 }
 
 // drawSamples makes one generator's measurements. Two thirds are of one class, as at peak.
-func drawSamples(p *workload.Phase, generators int) []report.Sample {
-	samples := make([]report.Sample, int(p.Rate*p.Seconds)/generators)
+func drawSamples(w *workload.Workload, generators int) []report.Sample {
+	var count float64
+	for _, p := range w.Phases {
+		count += p.Rate * p.Seconds
+	}
+	samples := make([]report.Sample, int(count)/generators)
 	for i := range samples {
 		s := &samples[i]
-		s.Due = time.Duration(float64(i) / float64(len(samples)) * p.Seconds * float64(time.Second))
+		s.Due = time.Duration(float64(i) / float64(len(samples)) * float64(w.Length()))
 		s.Wait = report.Micros(rand.ExpFloat64() * 20_000)
 		s.Late = report.Micros(rand.ExpFloat64() * 200)
 		s.Region = uint8(rand.IntN(40))

@@ -52,8 +52,8 @@ func (p Plan) Roles(regions, proxies int) (*Roles, error) {
 	c := &Roles{addrs: addrs, firstHost: 1 + p.Generators}
 	hosts := len(addrs) - c.firstHost
 	switch {
-	case p.Generators < 0 || p.Generators > regions:
-		return nil, fmt.Errorf("there can be 0 to %d generators, one for each region", regions)
+	case p.Generators < 0 || p.Generators > regions*proxies:
+		return nil, fmt.Errorf("there can be 0 to %d generators, one for each proxy", regions*proxies)
 	case hosts < 1 || hosts > regions*proxies:
 		return nil, fmt.Errorf("%d machines, less a runner and %d generators, leave %d for %d proxies", len(addrs), p.Generators, hosts, regions*proxies)
 	case p.Generators == 0 && hosts < regions:

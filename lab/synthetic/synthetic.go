@@ -50,6 +50,9 @@ type Run struct {
 	Apply func() object.Outcome
 }
 
+// epoch is the cluster's time when the first phase begins.
+const epoch = object.Millis(1_800_000_000_000)
+
 type player struct {
 	Config
 	module   *procedure.Module
@@ -63,7 +66,7 @@ type player struct {
 // Play loads the objects, plays the workload without its faults, and reads every
 // object. Its only error is a shop that does not compile.
 func Play(config Config) error {
-	module, err := procedure.Compile(shop.Module, shop.PlainSource)
+	module, err := procedure.Compile(shop.Module, config.Layout.ShopSource())
 	if err != nil {
 		return err
 	}
@@ -135,15 +138,17 @@ func (p *player) runUntil(at time.Duration) {
 }
 
 func (p *player) run(f flight) object.Status {
-	op := &f.op.Operation
-	if !f.op.IsRead() {
-		op.ID = object.NewOpID(1, p.rng.Uint64(), p.rng.Uint64())
+	if !f.op.IsRead() && f.op.Kind != workload.FollowUp {
+		f.op.ID = object.NewOpID(1, p.rng.Uint64(), p.rng.Uint64())
 	}
-	r := history.Begin(op, f.sent)
+	r := history.Begin(f.op.Running(), f.sent)
 	if !f.dropped {
 		if outcome := p.store(f); !f.unanswered {
 			r.Answer(outcome, f.answered)
 		}
+	}
+	for _, made := range r.Outcome.FollowUps {
+		p.schedule(f.op.Scheduled(made, 0, 0))
 	}
 	if f.op.Kind != workload.Audit {
 		r.Shrink()
@@ -152,15 +157,21 @@ func (p *player) run(f flight) object.Status {
 	return r.Outcome.Status
 }
 
-func (p *player) store(f flight) object.Outcome {
-	op := &f.op.Operation
-	if p.Store == nil {
-		return p.apply(op)
-	}
-	return p.Store(&Run{Op: op, At: f.runs, Unanswered: f.unanswered, Objects: p.objects, Apply: func() object.Outcome { return p.apply(op) }})
+// schedule gives a follow-up the times that a run knows of it, which asks only after the play.
+func (p *player) schedule(call *workload.Op) {
+	due := time.Duration(call.ID.Time()-epoch) * time.Millisecond
+	heap.Push(&p.pending, flight{op: call, sent: due - time.Second/2, runs: due + 20*time.Millisecond, answered: max(due, p.Layout.Length()) + time.Second})
 }
 
-func (p *player) apply(op *object.Operation) object.Outcome {
+func (p *player) store(f flight) object.Outcome {
+	op, ctx := f.op.Running(), object.Context{Now: epoch + object.Millis(f.runs.Milliseconds()), Allowance: f.op.Allowance}
+	if p.Store == nil {
+		return p.apply(ctx, op)
+	}
+	return p.Store(&Run{Op: op, At: f.runs, Unanswered: f.unanswered, Objects: p.objects, Apply: func() object.Outcome { return p.apply(ctx, op) }})
+}
+
+func (p *player) apply(ctx object.Context, op *object.Operation) object.Outcome {
 	values := make([]object.Value, len(op.Keys))
 	for i, key := range op.Keys {
 		values[i] = p.objects[key]
@@ -168,7 +179,7 @@ func (p *player) apply(op *object.Operation) object.Outcome {
 	var effects object.Effects
 	switch {
 	case op.Call != nil:
-		effects = p.module.Run(op, values)
+		effects = p.module.RunIn(ctx, op, values)
 	case op.Txn != nil:
 		effects = op.Txn.Run(op.Keys, values)
 	default:

@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/shell/rawio"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -78,7 +79,7 @@ func NewCrowd(config Config) (*Crowd, error) {
 	c := &Crowd{Config: config, clients: map[[2]int]*client.Client{}, exits: make([]exit, len(config.Watchers))}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	transport := exitTransport{&http.Transport{
-		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext, DisableCompression: true,
+		DialContext: dial, DisableCompression: true,
 		TLSClientConfig: c.TLS, TLSHandshakeTimeout: 5 * time.Second,
 	}}
 	for _, w := range c.Watchers {
@@ -91,6 +92,22 @@ func NewCrowd(config Config) (*Crowd, error) {
 		}
 	}
 	return c, nil
+}
+
+func dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	return rawio.Conn(conn), nil
+}
+
+// LogIn gives each watcher a token of her own, in place of Config.Token. It must come before any connects.
+func (c *Crowd) LogIn(sign func(subject string) (token string, err error)) (err error) {
+	for i := 0; i < len(c.Watchers) && err == nil; i++ {
+		c.exits[i].token, err = sign(fmt.Sprintf("watcher-%d-%d-%d", c.Watchers[i].Region, c.Watchers[i].Proxy, i))
+	}
+	return err
 }
 
 // proxiesOf lists a watcher's own proxy, two more of its region, and one in each of the two nearest.

@@ -24,6 +24,7 @@ const longestSilence = 3 * time.Second
 type exit struct {
 	leave context.CancelCauseFunc
 	left  context.Context
+	token string                    // her own, if she has one: the watchers of a proxy share a client
 	end   atomic.Pointer[time.Time] // nil until it is known
 	// streaming is set from a stream's start until the client asks for another, and so has said that it ended.
 	streaming atomic.Bool
@@ -81,8 +82,12 @@ func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 			hangUp()
 		}
 	})
+	own := req.Clone(ctx)
+	if e.token != "" {
+		own.Header.Set("Authorization", "Bearer "+e.token)
+	}
 	asked := time.Now()
-	resp, err := t.RoundTripper.RoundTrip(req.WithContext(ctx))
+	resp, err := t.RoundTripper.RoundTrip(own)
 	if err == nil && resp.StatusCode == http.StatusOK {
 		e.leaveIfStreamless()
 		e.streaming.Store(true)
@@ -179,6 +184,7 @@ func heartbeatAge(block []byte) (age time.Duration, ok bool) {
 	if !isComment || !whole {
 		return 0, false
 	}
+	digits, _, _ = bytes.Cut(digits, []byte(" ")) // the end of a lease may follow
 	ms, err := strconv.Atoi(string(digits))
 	return time.Duration(ms) * time.Millisecond, err == nil
 }

@@ -217,3 +217,11 @@ func gatherOne(t *testing.T, url string) *Crowd {
 	}
 	return crowd
 }
+
+func TestAHeartbeatIsKnownWithOrWithoutALease(t *testing.T) {
+	for _, text := range []string{": 1003\n\n", ": 1003 2750\n\n"} {
+		if age, ok := heartbeatAge([]byte(text)); !ok || age != 1003*time.Millisecond {
+			t.Errorf("%q: %v, %t", text, age, ok)
+		}
+	}
+}

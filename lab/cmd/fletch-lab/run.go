@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -24,6 +25,7 @@ import (
 
 func init() {
 	var flags runFlags
+	var generators int
 	command := &cobra.Command{
 		Use:   "run WORKLOAD.json",
 		Short: "Play a workload against a cluster on this machine, and check every answer",
@@ -33,25 +35,56 @@ whole history. It exits with 0 only if every promise held. See docs/lab.md.`,
 		Example: `  fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.1 --report peak.json
   fletch-lab run workloads/hot-block.json --regions 10 --proxies 4 --scale 0.1 --profile holder-of-event:19960`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error { return runHere(command, args[0], &flags) },
+		RunE: func(command *cobra.Command, args []string) error {
+			return runHere(command, args[0], &flags, generators)
+		},
 	}
 	flags.add(command, false)
-	root.AddCommand(command)
+	command.Flags().IntVar(&generators, "generators", 0, "processes that play the shoppers (default as many as their connections need)")
+	root.AddCommand(command, &cobra.Command{
+		Use: "generator FOLDER", Short: "Be one of the generators of a run on this machine", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return agent.ServeParent(command.Context(), args[0], command.OutOrStdout())
+		},
+	})
 }
 
-func runHere(command *cobra.Command, path string, flags *runFlags) (err error) {
+func runHere(command *cobra.Command, path string, flags *runFlags, generators int) error {
 	config, err := flags.config(command, path)
 	if err != nil {
 		return err
 	}
+	return flags.here(command, config, generators, func(config runner.Config) error { return flags.execute(command, config) })
+}
+
+// here gives a run this machine, with so many generators for its shoppers, or with 0 as many as it needs.
+func (f *runFlags) here(command *cobra.Command, config runner.Config, generators int, run func(runner.Config) error) (err error) {
+	if most := f.regions * f.proxies; generators < 0 || generators > most {
+		return fmt.Errorf("there can be 1 to %d generators, one for each proxy", most)
+	}
 	var ports dev.Ports
 	defer ports.Release()
-	flags.agent.Shared = true
-	here := agent.New(flags.agent)
+	f.agent.Shared = true
+	here := agent.New(f.agent)
 	defer func() { closeAgent(command, here, err != nil && command.Context().Err() == nil) }()
 	config.Machines = []*fleet.Machine{{Link: here.Link(), Host: "127.0.0.1", Port: ports.Take}}
 	config.Generators = []*agent.Link{here.Link()}
-	return flags.execute(command, config)
+
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	shopping, watching := agent.GeneratorsFor(config.Layout)
+	config.WatcherGenerators = watching
+	for range cmp.Or(generators, shopping) + watching - 1 {
+		child, err := agent.StartChild(self, "generator", f.agent.Dir)
+		if err != nil {
+			return err
+		}
+		defer child.Close()
+		config.Generators = append(config.Generators, child.Link)
+	}
+	return run(config)
 }
 
 func closeAgent(command *cobra.Command, s *agent.Agent, failed bool) {
@@ -121,6 +154,10 @@ func (f *runFlags) config(command *cobra.Command, path string) (config runner.Co
 	if err != nil {
 		return config, err
 	}
+	return f.configOf(command, layout)
+}
+
+func (f *runFlags) configOf(command *cobra.Command, layout *workload.Layout) (config runner.Config, err error) {
 	bundle, err := f.bundle()
 	if err != nil {
 		return config, err
@@ -184,6 +221,10 @@ func (f *runFlags) layout(path string) (*workload.Layout, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f.lay(w)
+}
+
+func (f *runFlags) lay(w *workload.Workload) (*workload.Layout, error) {
 	w.Carts = cmp.Or(f.shoppers, w.Carts)
 	layout, err := w.Lay(f.regions, f.proxies)
 	if err != nil {

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/lab/capacity"
+	"github.com/halden-market/fletch/lab/runner"
+	"github.com/halden-market/fletch/lab/workload"
+)
+
+// capacityFlags describe a search for the rate that saturates some cores.
+type capacityFlags struct {
+	runFlags
+	cores   int
+	start   float64
+	noCheck bool
+}
+
+func init() {
+	var f capacityFlags
+	command := &cobra.Command{
+		Use:   "capacity [WORKLOAD.json]",
+		Short: "Find the operations a second that saturate a core, and check a history at that rate",
+		Long: `Capacity pins a few proxies to a few cores, and raises the rate by 12% every 5 s
+until they fall behind, which takes three minutes at most. Then a new cluster
+plays the last rate that held, and its history is checked. The traffic is the last
+phase of the workload, by default workloads/peak.json. It needs Linux, taskset and
+idle cores. See docs/lab.md.`,
+		Example: `  fletch-lab capacity --report capacity.json
+  taskset -c 0-7 fletch-lab capacity --shop plain --fletch ../old/bin/fletch`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return f.run(command, append(args, "workloads/peak.json")[0])
+		},
+	}
+	ofRun := new(cobra.Command)
+	f.add(ofRun, true)
+	set := command.Flags()
+	set.SortFlags = false
+	set.IntVar(&f.regions, "regions", 3, "number of regions, from the start of world.json")
+	set.IntVar(&f.proxies, "proxies", 2, "proxies in each region")
+	set.IntVar(&f.cores, "proxy-cores", 0, "cores for all proxies together (default 6 if there are 14, or else 3)")
+	set.Float64Var(&f.start, "start", 0, "the first rate (default 1500 for each of those cores)")
+	set.BoolVar(&f.noCheck, "no-check", false, "stop after the search")
+	for _, name := range []string{"seed", "report", "shop", "jwt", "direct", "placement", "replicas", "tls", "fletch", "dir"} {
+		set.AddFlag(ofRun.Flags().Lookup(name))
+	}
+	root.AddCommand(command)
+}
+
+func (f *capacityFlags) run(command *cobra.Command, path string) error {
+	w, err := readAdjusted(path, f.adjust)
+	if err != nil {
+		return err
+	}
+	if f.start < 0 {
+		return errors.New("--start must be above 0")
+	}
+	if err := f.pin(); err != nil {
+		return err
+	}
+	result, err := f.search(command, w)
+	if err != nil {
+		return err
+	}
+	_, _ = fmt.Fprint(command.OutOrStdout(), result)
+	if !f.noCheck {
+		err = f.check(command, w, result)
+	}
+	if f.report != "" {
+		err = errors.Join(err, writeJSON(f.report, result))
+	}
+	return err
+}
+
+// pin sets the first cores aside for the proxies, and moves this process to the others.
+func (f *capacityFlags) pin() error {
+	self, err := procfs.Self()
+	if err != nil {
+		return fmt.Errorf("this needs Linux: %w", err)
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return err
+	}
+	var cores []string
+	for _, core := range status.CpusAllowedList {
+		cores = append(cores, strconv.FormatUint(core, 10))
+	}
+	if f.cores == 0 && len(cores) >= 14 {
+		f.cores = 6
+	}
+	f.cores = cmp.Or(f.cores, 3)
+	if size := f.regions * f.proxies; f.cores < 1 || size%f.cores != 0 || len(cores) < f.cores+2 {
+		return fmt.Errorf("--proxy-cores must divide the %d proxies evenly, and leave the generator 2 of the %d cores", size, len(cores))
+	}
+	f.agent.Cores = cores[:f.cores]
+	own := cores[f.cores:]
+	if output, err := exec.Command("taskset", "-a", "-p", "-c", strings.Join(own, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+		return fmt.Errorf("taskset: %w: %s", err, output)
+	}
+	runtime.GOMAXPROCS(len(own))
+	return nil
+}
+
+// play does a run on the pinned cores.
+func (f *capacityFlags) play(command *cobra.Command, w *workload.Workload, run func(runner.Config) error) error {
+	layout, err := f.lay(w)
+	if err != nil {
+		return err
+	}
+	config, err := f.configOf(command, layout)
+	if err != nil {
+		return err
+	}
+	config.WaitLimit = time.Minute
+	// The stairs go far beyond what will be played, so their top rate must not decide this.
+	generators := min(max(runtime.GOMAXPROCS(0)/4, 1), (f.cores+1)/2)
+	return f.here(command, config, generators, run)
+}
+
+var errSaturated = errors.New("the search is over")
+
+func (f *capacityFlags) search(command *cobra.Command, w *workload.Workload) (*capacity.Result, error) {
+	search := &capacity.Search{Stairs: capacity.Stairs(w, f.regions*f.proxies, cmp.Or(f.start, 1500*float64(f.cores))), Cores: f.cores}
+	ctx, stop := context.WithCancelCause(command.Context())
+	defer stop(nil)
+	command.PrintErrln(capacity.Heading)
+	err := f.play(command, search.Stairs, func(config runner.Config) error {
+		config.Progress = nil
+		config.PhaseEnded = func(r runner.Reading) {
+			step, over := search.Note(r)
+			if step != nil {
+				command.PrintErrln(step)
+			}
+			if over {
+				stop(errSaturated)
+			}
+		}
+		r, err := runner.Run(ctx, config)
+		switch {
+		case errors.Is(err, errSaturated):
+			return nil
+		case err == nil:
+			return fmt.Errorf("the play ended before the search: %q", slices.Concat(r.Violations, r.Warnings))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return search.Result()
+}
+
+func (f *capacityFlags) check(command *cobra.Command, w *workload.Workload, result *capacity.Result) error {
+	return f.play(command, capacity.Steady(w, f.regions*f.proxies, result.Saturated.Rate), func(config runner.Config) (err error) {
+		if result.Check, err = runner.Run(command.Context(), config); err != nil {
+			return err
+		}
+		unsaved := f.runFlags
+		unsaved.report = "" // it is part of the result
+		return unsaved.deliver(command, result.Check)
+	})
+}
