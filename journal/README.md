@@ -71,6 +71,8 @@ These three were written after the fact.
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
 | [epochs](epochs.md) | how an operation ID tells on which side of a recovery it was made |
+| [dated-requests](dated-requests.md) | how a client's clock exposes a majority that was frozen through its recovery, and the proof for clients that send none |
+| [revocations-in-the-log](revocations-in-the-log.md) | why every shelf logs a revocation before it is confirmed |
 | [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |
 | [naming-the-outage](naming-the-outage.md) | how status, the console and the alert find the cause and its cure, without the atlas |
 | [backups](backups.md) | a cut by markers that messages carry, and a restore that serves nothing until it is whole |

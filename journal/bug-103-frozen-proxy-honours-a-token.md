@@ -1,8 +1,6 @@
 # Bug 103: a proxy that was frozen with both its clocks honours a revoked token for a moment
 
-Known issue: If a machine is frozen together with its wall clock too (as a paused virtual machine may be), and a token is revoked meanwhile, its proxy accepts that token after the thaw until the new atlas reaches it or its wall clock is put right: usually within a second, and at most for two. If it led the atlas, so may a proxy that is cut off with it.
-
-State: open
+State: fixed
 
 Found by: a second look at the fix of bug 102
 
@@ -10,10 +8,10 @@ Found by: a second look at the fix of bug 102
 
 **Cause.** The lease of [bug 150](bug-150-island-of-two-regions.md) ends by the proxy's clock, and this one stood still.
 
-**What is fixed.** Every freeze that the machine's own wall clock shows. [The skip](bug-160-ctx-now-after-a-freeze.md) is taken off the lease, also off one that a pong from before the freeze would give, and off that by which the atlas's leader vouches for others.
+**The first fix.** Every freeze that the machine's own wall clock shows. [The skip](bug-160-ctx-now-after-a-freeze.md) is taken off the lease, also off one that a pong from before the freeze would give, and off that by which the atlas's leader vouches for others.
 The shell holds the lease's end against both clocks, since a request may come before the core has had a round.
 
-**What is open.** Both clocks stood still. No fix is possible while two promises hold: that a revocation is confirmed once most proxies have it, and that a request waits only for proxies nearby, its shelf's quorum.
+**What that left.** Both clocks stood still. No fix is possible while two promises hold: that a revocation is confirmed once most proxies have it, and that a request waits only for proxies nearby, its shelf's quorum.
 
 1. Take a request, and the proxies that it must hear from, its own included. By the second promise these are few, and the rest have most proxies and, for most shelves, the atlas's quorum.
 2. In one run nothing is frozen and nothing revoked. The request comes, and all messages from the rest are slow. By the second promise it is served.
@@ -27,9 +25,10 @@ Or a revocation waits for every proxy, or at least every shelf's quorum, and a l
 It stopped the token at a plain proxy that was frozen alone. It did not at two neighbours that were frozen together. Nor did it with one frozen machine, if that led the atlas and two others were cut off with it: the leader renewed their leases, and they vouched for it in turn.
 And it put four more messages and 0.7 ms before every request, or 20 ms before a write of 22 ms where a region has one proxy. So it only narrowed the bug, and was dropped.
 
-**Weighed, and not built.** An operation could carry the version of the atlas that admitted it, for its holder and that one's voters to check. The argument above covers that too. It would not even stop one frozen machine:
-if that is the holder, the write is in its log before any voter hears of it, and commits if it keeps or regains the lead. Nor does a voter see the routes that read the atlas.
+**The second fix** gives up the first of those two promises. We had taken "a leaked token cannot be revoked with certainty during an outage" for a reason against it. But it never could be, and the command merely said that it was.
+Now every shelf logs a revocation before it is confirmed, and the command names those that have not. See [revocations in the log](revocations-in-the-log.md). What is left is [a bound](../docs/guarantees.md#a-freeze-through-a-revocation).
 
-**Tests.** `TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas`, whose case "frozen with both clocks" is expected to fail; `TestAFrozenLeaderOfTheAtlasVouchesForNobody` and `TestTheLeaseOnTheAtlasEndsByTheWallClockToo`.
+**Tests.** `TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas`, whose case "frozen with both clocks" was the expected failure. It passes merely because pongs tell of revocations, so those of `test/story/frozen_revocation_test.go` withhold all pongs.
+Also `TestAFrozenLeaderOfTheAtlasVouchesForNobody` and `TestTheLeaseOnTheAtlasEndsByTheWallClockToo`.
 
-**Cost.** When a proxy's wall clock steps ahead by over a second, it may answer 503 until it has caught up, which takes a few tenths of a second. Each request reads the wall clock once more. No format changed.
+**Cost.** No confirmation while a shelf is stranded, and a round trip more for a replayed receipt and for a request that only reads the atlas. Of the first fix: when a proxy's wall clock steps ahead by over a second, it may answer 503 for a few tenths of a second.

@@ -1,8 +1,6 @@
 # Bug 34: three deaths can stop every shelf, also those that have their quorum
 
-Known issue: If three of the atlas's five voters die and every shelf misses a voter, as when one of three regions and one more proxy are lost, all shelves refuse after 10 s, also those that have their quorum. They resume when a voter returns or after `fletch recover-atlas`, and nothing is lost.
-
-State: open
+State: fixed
 
 Found by: the review at 52a7f88
 
@@ -10,11 +8,12 @@ Found by: the review at 52a7f88
 
 **Cause.** A shelf that misses a voter needs a permit, from the atlas's leader or from a shelf that has all its voters. Here there is neither. The permit is what stops a majority that is cut off before its shelf is recovered: see [fencing a recovery](fencing-a-recovery.md).
 
-**Why it is open.** The survivors cannot tell three deaths from a cut. In `TestShelvesThatAreCutOffFromTheAtlasStopBeforeTheyAreRecovered` those three proxies are alive, and an operator recovers all nine shelves on their side, without `--assume-stopped`. The other six see exactly what they see when the three are dead. If they served on, there would be two copies of each object. So no new source of permits is safe while three proxies may recover a shelf.
+**Why it stayed open.** The survivors cannot tell three deaths from a cut, and those three could recover every shelf on their side. So no new source of permits was safe. An atlas of nine voters passed the test, but only moved the limit from three deaths to five.
 
-`TestAShelfWithItsQuorumServesThoughTheAtlasHasNone` shows the bug, and is expected to fail. `TestShelvesThatStoppedWithTheAtlasResumeWhenItIsRecovered` shows the way out.
+**Fix.** Most proxies' answer is a permit. They ping each other anyhow while the atlas has no leader, so it takes no new message. In return a recovery waits until most have saved the loss (`Shelf.LossUnheard`), and a minority must say `--assume-stopped`.
+Any two majorities meet, so a shelf gets no such permit once that wait has begun. `spec/permits.pml` fails without that rule (`BREAK_MOST`).
 
-**What was tried, and what is left.** An atlas of nine voters passed that test. But it only moves the limit from three deaths to five, and all nine must answer after a power cut, so it was not taken.
-A permit from a majority of all proxies would end the bug, if a recovery waited for such a majority too. Without that majority a recovery would then rest on the operator's word, where today it is fenced. That is not built.
+**Tests.** `TestAShelfWithItsQuorumServesThoughTheAtlasHasNone`, which was the expected failure; `TestAMinorityGivesUpNoShelf`, `TestARecoveryWaitsUntilMostProxiesKnowOfTheLoss`.
 
-**Cost.** None, since nothing has changed.
+**Cost.** A recovery takes one more version of the atlas before its fence begins. A minority's recovery rests on the operator's word, where it was fenced. A new leader with no other source waits for the next round of pings, which come about once a second.
+It needs cluster version 2, since a recovery by the first release does not wait for most proxies.

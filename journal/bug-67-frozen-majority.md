@@ -1,8 +1,6 @@
 # Bug 67: a cut-off majority that was frozen serves after its recovery
 
-Known issue: If a shelf's majority is cut off and frozen together, with its wall clocks too (as paused virtual machines may be), and the shelf is recovered meanwhile, that majority can serve old values and confirm writes for up to 10 s after it thaws while still cut off. Destroy such machines before `fletch recover`.
-
-State: open
+State: fixed
 
 Found by: the review at 52a7f88
 
@@ -10,7 +8,7 @@ Found by: the review at 52a7f88
 
 **Cause.** A holder that misses a voter serves on a [permit](fencing-a-recovery.md) of 10 s, which a recovery waits out. On a frozen clock it had not run out.
 
-**What is fixed.**
+**The first fix.**
 - A leader holds its monotonic clock against the wall clock of each voter, its own too (`replica/steady.go`). If one jumps by over 0.5 s, either way, the permit is void.
   Reads and commits under way are answered only after a new one. Many short freezes add up, and are noticed too.
 - A permit ends with its term, since a follower watches no clocks.
@@ -18,13 +16,14 @@ Found by: the review at 52a7f88
 
 So one clock that has run is enough, among the holder and the voters whose answers it waits for. Containers that are restored together are safe, since their wall clocks are their hosts'.
 
-**What is open.** Those machines are all frozen for the same span, wall clocks included, and thaw while still cut off. They serve for the rest of the permit, or until one of their clocks is put right.
-Nothing that they can see tells the thaw from the moment before the freeze. So a rule that stops them must stop any majority at the instant when it loses touch with the others.
-A recovery may need just one survivor. Every read and write would therefore have to wait for all five voters, or for the atlas's quorum, and a single slow voter would slow or stop its shelves.
-That gives up what a quorum is for. The other way is for `recover` to take the operator's word that the missing machines are stopped, which fences nothing.
+**What that left.** Those machines are all frozen for the same span, wall clocks included, and thaw while still cut off. We wrote that nothing which they can see tells the thaw from the moment before the freeze, and that no fix was left.
+That was wrong: they see the request, and it comes from outside the freeze.
+
+**The second fix.** An attempt carries its sending time, and an answer its permit's end. An answer to a later request, or to one without a date, waits for a proof that rests on no clock. See [dated requests](dated-requests.md).
+What is left is a client that was frozen too, which is [a bound](../docs/guarantees.md#a-freeze-through-a-recovery).
 
 **Tests.** `TestAMajorityWhoseLeaderWasFrozenDoesNotServeAfterItsRecovery`, `TestAMajorityThatWasFrozenTogetherDoesNotServeAfterItsRecovery`, `TestAFrozenNeighbourGivesNoPermitToAShelfThatWasRecovered`,
-`TestAPermitEndsWithItsTermOrAJumpOfAClock`, `TestAClockJumpsOnlyIfItPartsFromTheLeaders`. `TestAMajorityWhoseClocksAllStoodStillDoesNotServeAfterItsRecovery` is expected to fail.
+`TestAPermitEndsWithItsTermOrAJumpOfAClock`, `TestAClockJumpsOnlyIfItPartsFromTheLeaders`. For the second fix: `TestAMajorityWhoseClocksAllStoodStillDoesNotServeAfterItsRecovery`, which was the expected failure, and those of `internal/sim/thawed_test.go`.
 
-**Cost.** A permit takes one more round trip, which after a failover runs beside the first commit. A step of a wall clock holds up the shelves of which it is a voter until they have a new permit.
+**Cost.** Of the second fix: no wait for a dated request, and 3 to 63 ms for an undated one. Of the first: a permit takes one more round trip, which after a failover runs beside the first commit. A step of a wall clock holds up the shelves of which it is a voter until they have a new permit.
 One that has no source of permits stops then, and not up to 10 s later. Not measured. No format changed.

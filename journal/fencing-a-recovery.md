@@ -1,6 +1,7 @@
 # Fencing a recovery
 
-Since [bug 67](bug-67-frozen-majority.md), a permit ends with its term or with a jump of a clock, and its grantor first asks its own quorum.
+Since [bug 67](bug-67-frozen-majority.md), a permit ends with its term or with a jump of a clock, and its grantor first asks its own quorum. Requests are [dated](dated-requests.md) too.
+Since [bug 34](bug-34-no-permit-without-the-atlas.md), most proxies can give a permit, and a recovery waits for them.
 
 ## The problem
 [recovery.md](recovery.md) ends with it: a majority that is alive and cut off went on serving after its shelf was recovered. Of 64 seeds, 4 gave wrong

@@ -167,9 +167,10 @@ func (f *fake) Atlas() *atlas.Atlas                       { return f.atlas }
 
 func (*fake) Complete() bool { return true }
 
-func (*fake) Freshness() node.Freshness { return node.CaughtUp }
-func (f *fake) Diverts() bool           { return false }
-func (f *fake) AwaitRound()             {}
+func (*fake) Freshness() node.Freshness  { return node.CaughtUp }
+func (f *fake) Diverts() bool            { return false }
+func (f *fake) Prove(time.Duration) bool { return true }
+func (f *fake) AwaitRound()              {}
 
 func (f *fake) Stats() node.Stats {
 	return node.Stats{Ready: true, Wall: object.Millis(time.Now().UnixMilli())}

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -43,16 +43,11 @@ func TestAShelfWithItsQuorumServesThoughTheAtlasHasNone(t *testing.T) {
 				dead = append(s.In(regions[0]), dead[1])
 			}
 			var withQuorum []object.Key
-			someWhole := false // such a shelf gives the others their permits
 			for i, id := range shelves {
 				alive := slices.DeleteFunc(votersOf(s, id), func(m *sim.Machine) bool { return slices.Contains(dead, m) })
 				if len(alive) >= 3 {
 					withQuorum = append(withQuorum, keys[i])
 				}
-				someWhole = someWhole || len(alive) == 5
-			}
-			if !someWhole && knownbug.Fails(t, 34, "shelves that have a quorum still refuse") {
-				return
 			}
 			for _, m := range dead {
 				m.Kill()
@@ -66,31 +61,65 @@ func TestAShelfWithItsQuorumServesThoughTheAtlasHasNone(t *testing.T) {
 	}
 }
 
-// This is why the shelves of the last test stop. Most voters of the atlas are cut off, and not dead.
-// The other proxies cannot tell that from their death, yet the operator can recover shelves from the small side.
-func TestShelvesThatAreCutOffFromTheAtlasStopBeforeTheyAreRecovered(t *testing.T) {
+// Most voters of the atlas are cut off, and not dead. The other proxies cannot tell that from their
+// death, and serve on. So the small side must give up none of their shelves.
+func TestAMinorityGivesUpNoShelf(t *testing.T) {
 	t.Parallel()
 	s := story.Sized(t, 3, 3)
 	keys, shelves := objectOnEveryShelf(s)
 	small := atlasMajorityInEveryShelf(s, shelves)
-	large := slices.DeleteFunc(s.Machines(), func(m *sim.Machine) bool { return slices.Contains(small, m) })
-	s.Isolate(small...)
+	heal := s.Isolate(small...)
 	s.Advance(20 * time.Second)
-	lost := recoverStranded(s, small[0].Name)
-	t.Logf("%v have given up %d of %d shelves", small, len(lost), len(shelves))
-	if len(lost) == 0 {
+	if atlas.NewView(s.Atlas()).StrandedShelves() == 0 {
 		t.Fatal("the story needs a stranded shelf")
 	}
-	s.Await("the recovery", func() bool { return !s.Atlas().Shelf(lost[0]).Recovering() })
-	for i, key := range keys {
-		if !slices.Contains(lost, shelves[i]) {
-			continue
-		}
-		s.MustPut(small[0].Name, key, "1")
-		for _, m := range large {
-			if a := s.Get(m.Name, key); a.Outcome.Status.Ran() {
-				t.Fatalf("%s still serves %s", m, key)
-			}
+	for _, id := range shelves {
+		if v := s.Command(small[0].Name, atlas.Command{Recover: id}); v.Status == object.Succeeded {
+			t.Errorf("%v have given up shelf %d", small, id)
 		}
 	}
+	var written []object.Key
+	for i, id := range shelves {
+		if kept := slices.DeleteFunc(votersOf(s, id), func(m *sim.Machine) bool { return slices.Contains(small, m) }); len(kept) >= 3 {
+			s.MustPut(kept[0].Name, keys[i], "1")
+			written = append(written, keys[i])
+		}
+	}
+	if len(written) == 0 {
+		t.Fatal("the story needs a shelf with a quorum on the large side")
+	}
+	heal()
+	s.MustSettle()
+	for _, key := range written {
+		s.Expect(small[0].Name, key, "1")
+	}
+}
+
+func TestARecoveryWaitsUntilMostProxiesKnowOfTheLoss(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 3)
+	key, shelf := s.Create("frankfurt-2"), s.Shelf("frankfurt-2")
+	for _, m := range votersOf(s, shelf)[:3] {
+		m.Crash()
+	}
+	s.Advance(10 * time.Second)
+	// The others' reports say that they have saved no later atlas than this.
+	saved, leader := s.Atlas().Version, s.MachineOf(s.Status("seoul-3").Leader)
+	forgetful := story.Intercept(s, func(l story.Sent[*atlas.Report]) bool {
+		if l.Message.Saved <= saved {
+			return false
+		}
+		report := *l.Message
+		report.Saved = saved
+		s.Inject(l.From, leader, &report)
+		return true
+	})
+	recoverStranded(s, "seoul-3")
+	s.Advance(time.Minute)
+	if s.Get("seoul-3", key).Outcome.Status.Ran() {
+		t.Fatal("the object is revived, though most proxies could still give its old shelf a permit")
+	}
+	forgetful.End()
+	s.Await("the recovery", func() bool { return !s.Atlas().Shelf(shelf).Recovering() })
+	s.Expect("seoul-3", key, "0")
 }

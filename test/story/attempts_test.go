@@ -57,7 +57,7 @@ func TestAWriteThatHasRunIsNotRefusedForAnothersAttempt(t *testing.T) {
 
 		lose := func(op *object.Operation) (end func()) {
 			return story.Intercept(s, func(m story.Sent[*wire.OpRequest]) bool {
-				return m.Message.Op == op && (op == large || m.Message.Route.Retry)
+				return m.Message.Op.ID == op.ID && (op == large || m.Message.Route.Retry)
 			}).End
 		}
 		endLarge, endSmall := lose(large), lose(small)

@@ -8,7 +8,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -59,9 +58,7 @@ func TestProxiesThatWereAwayTogetherDoNotVouchForEachOther(t *testing.T) {
 			m.Kill()
 		}
 		s.Advance(5 * time.Second)
-		if v := s.Command("seoul-1", atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
-			t.Fatal(v.Detail)
-		}
+		mustBeInForce(t, s.Command("seoul-1", atlas.Command{RevokeToken: "leaked"}))
 		heal := s.Isolate(away...)
 		for _, m := range away {
 			m.Restart()
@@ -80,9 +77,6 @@ func TestProxiesThatWereAwayTogetherDoNotVouchForEachOther(t *testing.T) {
 func TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas(t *testing.T) {
 	for _, how := range []string{"paused", "cut off", "frozen with its clock", "frozen with both clocks"} {
 		t.Run(how, func(t *testing.T) {
-			if how == "frozen with both clocks" && knownbug.Fails(t, 103, `admitted by an atlas from before the revocation`) {
-				return
-			}
 			story.Run(t, func(s *story.Stage) {
 				key, away := s.Create("osaka-2"), s.Machine("frankfurt-2")
 				s.Command("seoul-1", atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}})

@@ -32,6 +32,7 @@ func (p recoveryPlanner) recover() {
 		p.dropOldKeys(s)
 		if s.Recovering() {
 			lost = append(lost, s.ID)
+			set(p.plan, &s.LossUnheard, s.LossUnheard && !p.mostKnowLoss(s.ID))
 			if p.next.NoteReturns(s) {
 				p.rearranged = true
 			}
@@ -55,6 +56,15 @@ func (p recoveryPlanner) recover() {
 	if successor != 0 {
 		p.conclude(p.next.Shelf(successor), lost)
 	}
+}
+
+// mostKnowLoss reports whether most proxies have saved that a shelf is lost, so that they give it no more permits.
+func (p recoveryPlanner) mostKnowLoss(id object.ShelfID) bool {
+	news := p.news.shelf(id)
+	if view := p.news.env.View; view.IsLost(id) {
+		news.lostIn = cmp.Or(news.lostIn, view.Version)
+	}
+	return news.lostIn != 0 && p.next.MostProxies(func(proxy *atlas.Proxy) bool { return p.news.proxy(proxy.ID).saved >= news.lostIn })
 }
 
 // createSuccessor adds a shelf at the first lost one's home, or as near as can be. It returns 0 if too

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "0134a910a7836fc2"
+const goldenDigest = "865d7250b78d674f"

@@ -33,7 +33,22 @@ type Operation struct {
 	Priority Priority `msg:"-"`
 	// Traced asks the origin for a trace of this attempt. It is not encoded, so a retry is the same request without it.
 	Traced bool `msg:"-"`
+	// Attempt is for its origin, and is not encoded either.
+	Attempt Attempt `msg:"-"`
 }
+
+//msgp:ignore Attempt
+
+// Attempt is what differs between a client's attempts at one request.
+type Attempt struct {
+	// Sent is when it left the client, by the cluster's clock as the client reckons that, or 0 if it does not say.
+	Sent Millis
+	// Judged is the version of the atlas that accepted its token. 0 stands for the origin's present one.
+	Judged uint64
+}
+
+// Rejudge is the detail of a failure for an attempt that was let in before a revocation.
+const Rejudge = "some token has been revoked since this request was let in; send it again"
 
 // Caller stands for whoever sent an operation, so that callers can be given fair
 // shares of a holder's time. It grants nothing, and two callers may have the same.

@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -30,6 +31,10 @@ type Interest struct {
 // Publish carries states to a subscriber.
 type Publish struct {
 	States []Published
+	// Atlas and Wall are the sender's version and time, and Revoked is as in a Pong.
+	Wall    object.Millis `since:"2"`
+	Atlas   atlas.Version `since:"2"`
+	Revoked atlas.Version `since:"2"`
 }
 
 // Published is one state of a Publish.
@@ -68,4 +73,7 @@ type WatchAnswer struct {
 	State State
 	// Mark is how far the shelf that answers has committed.
 	Mark object.Mark `since:"2"`
+	// Permitted and Revoked are as in an Answer.
+	Permitted object.Millis `since:"2"`
+	Revoked   atlas.Version `since:"2"`
 }

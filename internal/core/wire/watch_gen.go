@@ -69,65 +69,6 @@ func (z *Interest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Publish) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
-	for za0001 := range z.States {
-		o, err = z.States[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "States", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Publish) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "States")
-		return
-	}
-	if cap(z.States) >= int(zb0002) {
-		z.States = (z.States)[:zb0002]
-	} else {
-		z.States = make([]Published, zb0002)
-	}
-	for za0001 := range z.States {
-		bts, err = z.States[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "States", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Publish) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.States {
-		s += z.States[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Published) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -369,6 +310,65 @@ func (z *WatchRead) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *firstPublish) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
+	for za0001 := range z.States {
+		o, err = z.States[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstPublish) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "States")
+		return
+	}
+	if cap(z.States) >= int(zb0002) {
+		z.States = (z.States)[:zb0002]
+	} else {
+		z.States = make([]Published, zb0002)
+	}
+	for za0001 := range z.States {
+		bts, err = z.States[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstPublish) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.States {
+		s += z.States[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *firstWatchAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -415,10 +415,100 @@ func (z *firstWatchAnswer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *since2Publish) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
+	for za0001 := range z.States {
+		o, err = z.States[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001)
+			return
+		}
+	}
+	o, err = z.Wall.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wall")
+		return
+	}
+	o, err = z.Atlas.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Atlas")
+		return
+	}
+	o, err = z.Revoked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revoked")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since2Publish) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "States")
+		return
+	}
+	if cap(z.States) >= int(zb0002) {
+		z.States = (z.States)[:zb0002]
+	} else {
+		z.States = make([]Published, zb0002)
+	}
+	for za0001 := range z.States {
+		bts, err = z.States[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001)
+			return
+		}
+	}
+	bts, err = z.Wall.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wall")
+		return
+	}
+	bts, err = z.Atlas.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Atlas")
+		return
+	}
+	bts, err = z.Revoked.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Revoked")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since2Publish) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.States {
+		s += z.States[za0001].Msgsize()
+	}
+	s += z.Wall.Msgsize() + z.Atlas.Msgsize() + z.Revoked.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *since2WatchAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o, err = z.State.MarshalMsg(o)
 	if err != nil {
@@ -428,6 +518,16 @@ func (z *since2WatchAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Mark.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Mark")
+		return
+	}
+	o, err = z.Permitted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Permitted")
+		return
+	}
+	o, err = z.Revoked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revoked")
 		return
 	}
 	return
@@ -441,8 +541,8 @@ func (z *since2WatchAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
@@ -460,15 +560,54 @@ func (z *since2WatchAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Mark")
 		return
 	}
+	bts, err = z.Permitted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Permitted")
+		return
+	}
+	bts, err = z.Revoked.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Revoked")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *since2WatchAnswer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.State.Msgsize() + z.Mark.Msgsize()
+	s = 1 + msgp.Uint64Size + z.State.Msgsize() + z.Mark.Msgsize() + z.Permitted.Msgsize() + z.Revoked.Msgsize()
 	return
 }
+
+// The shapes of Publish.
+type (
+	firstPublish  Publish
+	since2Publish Publish
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Publish) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Wall == (Publish{}).Wall && z.Atlas == (Publish{}).Atlas && z.Revoked == (Publish{}).Revoked {
+		return (*firstPublish)(z).MarshalMsg(b)
+	}
+	return (*since2Publish)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Publish) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 1 {
+		z.Wall = (Publish{}).Wall
+		z.Atlas = (Publish{}).Atlas
+		z.Revoked = (Publish{}).Revoked
+		return (*firstPublish)(z).UnmarshalMsg(b)
+	}
+	return (*since2Publish)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Publish) Msgsize() int { return (*since2Publish)(z).Msgsize() }
 
 // The shapes of WatchAnswer.
 type (
@@ -478,7 +617,7 @@ type (
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *WatchAnswer) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Mark == (WatchAnswer{}).Mark {
+	if z.Mark == (WatchAnswer{}).Mark && z.Permitted == (WatchAnswer{}).Permitted && z.Revoked == (WatchAnswer{}).Revoked {
 		return (*firstWatchAnswer)(z).MarshalMsg(b)
 	}
 	return (*since2WatchAnswer)(z).MarshalMsg(b)
@@ -489,6 +628,8 @@ func (z *WatchAnswer) UnmarshalMsg(b []byte) ([]byte, error) {
 	fields, _, err := msgp.ReadArrayHeaderBytes(b)
 	if err == nil && fields == 2 {
 		z.Mark = (WatchAnswer{}).Mark
+		z.Permitted = (WatchAnswer{}).Permitted
+		z.Revoked = (WatchAnswer{}).Revoked
 		return (*firstWatchAnswer)(z).UnmarshalMsg(b)
 	}
 	return (*since2WatchAnswer)(z).UnmarshalMsg(b)

@@ -43,6 +43,7 @@ paths:
       - $ref: "#/components/parameters/Key"
       - $ref: "#/components/parameters/KeyInQuery"
       - $ref: "#/components/parameters/Timeout"
+      - $ref: "#/components/parameters/Sent"
       - $ref: "#/components/parameters/Timing"
       - $ref: "#/components/parameters/Traceparent"
       - $ref: "#/components/parameters/Direct"
@@ -116,6 +117,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Sent"
         - $ref: "#/components/parameters/Timing"
         - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/Direct"
@@ -173,6 +175,7 @@ paths:
         - {name: procedure, in: path, required: true, example: shop.hold, schema: {type: string}}
         - $ref: "#/components/parameters/ID"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Sent"
         - $ref: "#/components/parameters/Timing"
         - $ref: "#/components/parameters/Traceparent"
         - $ref: "#/components/parameters/Direct"
@@ -560,8 +563,10 @@ paths:
   /v1/tokens/{name}:
     delete:
       operationId: revokeToken
-      summary: Revoke a token on every proxy that is up (scope admin)
-      description: It is answered once most proxies have it on disk. The last admin token that never expires cannot be revoked.
+      summary: Revoke a token (scope admin)
+      description: |
+        It is confirmed once most proxies have it on disk and every shelf has logged it. While a shelf is stranded it takes effect
+        all the same, and the answer is 504 with unreached_shelves. The last admin token that never expires cannot be revoked.
       parameters: &named
         - {name: name, in: path, required: true, schema: {type: string}}
       responses: *changed
@@ -1021,6 +1026,14 @@ components:
       in: header
       description: The longest wait, up to 1m, of which a full proxy spends at most half before it starts the request. The time in which the body arrives counts, and one that is too late gets 408. An attempt ends sooner if its objects are known to be out of reach.
       schema: {type: string, default: 10s}
+    Sent:
+      name: Fletch-Sent
+      in: header
+      description: |
+        When this attempt was sent, in milliseconds on the cluster's clock. Take the Fletch-Time of your last 200 answer to a read or an
+        operation, and add the time since you sent that request. Leave it out if you have had none for ten minutes, and never send your own clock.
+        Without it the answer waits for proof that its shelf has not been given up, which takes a round trip to a nearby region.
+      schema: {type: integer, minimum: 1}
     Priority:
       name: Fletch-Priority
       in: header
@@ -1169,6 +1182,7 @@ components:
         region: {$ref: "#/components/schemas/Region"}
         sure_for: {type: string, description: "With a write's refusal: the host and port to which its client must have sent it for `refused` to be true of every copy, or * for any."}
         id: {type: string, description: The operation ID.}
+        unreached_shelves: {type: array, items: {type: integer}, description: The shelves that keep a revocation from being confirmed.}
         versions: {$ref: "#/components/schemas/Versions"}
     Now: {type: integer, description: What ctx.now was. Only if the call used its ctx and never for a user.}
     Region: {type: string, description: What ctx.region was. It comes with now.}

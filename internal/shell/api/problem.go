@@ -23,6 +23,8 @@ type problem struct {
 	SureFor  string          `json:"sure_for,omitempty"` // see allowForCopies
 	ID       string          `json:"id,omitempty"`
 	Versions json.RawMessage `json:"versions,omitempty"`
+	// Unreached are the shelves that keep a revocation from being confirmed.
+	Unreached []object.ShelfID `json:"unreached_shelves,omitempty"`
 	client.CallContext
 
 	retryAfter time.Duration // 0 if nobody knows

@@ -1,0 +1,147 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/origin"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// A shelf's majority that was frozen with all its clocks takes its permit for valid after the thaw, though the shelf
+// may have been recovered. But a request comes from outside the freeze, and says when it was sent. Nothing is revived
+// before the permit's end, so the answer to a request that was sent earlier is no older than that request.
+// Any other answer waits for a proof (see prover) that its shelf has not been lost. So does one to a request without a date.
+//
+// The origin may have been frozen too, and have let a revoked token in. So an answer names the last
+// revocation in its shelf's log, and is shown only to a caller whose token was judged by an atlas with that.
+
+const (
+	// datingSlack is how far a client's reckoning may be behind a shelf's wall clocks.
+	datingSlack = object.Millis(2000)
+	// watchPatience is how long a watch's state waits for a proof. It is read again by then.
+	watchPatience = time.Second
+)
+
+// gate decides which answers of shelves may reach clients.
+type gate struct {
+	env         *env.Env
+	clocks      *clockSync
+	prover      *prover
+	revocations *revocations
+	// lossIn is the first version that this proxy has had with all the losses that it knows of, or 0.
+	lossIn atlas.Version
+}
+
+func newGate(e *env.Env, clocks *clockSync, p *prover, r *revocations) gate {
+	g := gate{env: e, clocks: clocks, prover: p, revocations: r}
+	if slices.ContainsFunc(e.View.Shelves, func(s atlas.Shelf) bool { return s.State == atlas.Lost }) {
+		g.lossIn = e.View.Version
+	}
+	return g
+}
+
+// clientAttempt is what the gate knows of a client's request.
+type clientAttempt struct {
+	object.Attempt
+	writes            bool
+	arrived, deadline time.Duration
+}
+
+// admit notes a request's arrival. One without a date gets its proof while it is under way.
+func (g *gate) admit(given object.Attempt, writes bool, timeout time.Duration) clientAttempt {
+	r := clientAttempt{given, writes, g.env.Now, g.env.Now + timeout}
+	r.Judged = g.judged(given)
+	if r.Sent != 0 {
+		r.Sent = max(r.Sent, g.clocks.latest()) // either clock may be the one that has run
+	} else if g.env.View.GuardsFreezes() {
+		g.prover.want(r.arrived)
+	}
+	return r
+}
+
+func (g *gate) judged(given object.Attempt) uint64 {
+	return cmp.Or(given.Judged, uint64(g.env.View.Version))
+}
+
+// opensFor reports whether a request may have its answer at once. The origin's own failures and a
+// shelf's refusals tell nothing of objects.
+func (g *gate) opensFor(r clientAttempt, a *wire.Answer) bool {
+	return uint64(a.Revoked) <= r.Judged && (a.Shelf == 0 || a.Outcome.Status == object.Overloaded || g.covers(r.Sent, a.Permitted))
+}
+
+// hold takes any other answer, and gives done that or a failure in its place.
+func (g *gate) hold(r clientAttempt, a *wire.Answer, done func(*wire.Answer)) {
+	if uint64(a.Revoked) > r.Judged {
+		done(r.failure(a, object.Rejudge))
+		return
+	}
+	g.prover.await(r.arrived, r.deadline, func(proved bool) {
+		switch {
+		case !proved:
+			done(r.failure(a, Unproved))
+		case g.env.View.IsLost(a.Shelf):
+			done(r.failure(a, "the shelf that answered has been given up; send the request again"))
+		default:
+			done(a)
+		}
+	})
+}
+
+// covers reports whether a request was surely sent before a permit's end.
+func (g *gate) covers(sent, permitted object.Millis) bool {
+	return sent != 0 && sent+datingSlack < permitted || !g.env.View.GuardsFreezes()
+}
+
+// failure stands in for an answer that is withheld. A write that the shelf has not refused may have run.
+func (r clientAttempt) failure(withheld *wire.Answer, why string) *wire.Answer {
+	if r.writes && withheld.Outcome.Status != object.Overloaded {
+		return origin.Failure(object.TimedOut, why)
+	}
+	refusal := origin.Failure(object.Unavailable, why)
+	refusal.RetryAtOnce = true
+	return refusal
+}
+
+// passState is the gate for a watch's read, which is dated by this proxy. A state that is withheld counts as a lost message.
+func (g *gate) passState(m *wire.WatchAnswer, take func(*wire.WatchAnswer)) {
+	switch {
+	case !g.revocations.hear(m.Revoked) || g.env.View.IsLost(m.Mark.Shelf):
+	case g.covers(g.clocks.latest(), m.Permitted):
+		take(m)
+	default:
+		g.prover.await(g.env.Now, g.env.Now+watchPatience, func(proved bool) {
+			if proved && !g.env.View.IsLost(m.Mark.Shelf) {
+				take(m)
+			}
+		})
+	}
+}
+
+// passesOn reports whether the states that another proxy passes on may be shown. They must not come from one that has
+// missed a loss, or whose gate has gone by a clock that lags, nor to one that has missed a revocation. A feed then reads for itself.
+func (g *gate) passesOn(m *wire.Publish) bool {
+	return g.revocations.hear(m.Revoked) && (m.Atlas == 0 || m.Atlas >= g.lossIn && m.Wall+datingSlack >= g.clocks.latest())
+}
+
+// seal completes a Publish for passesOn.
+func (g *gate) seal(m *wire.Publish) {
+	if g.env.View.GuardsFreezes() {
+		m.Atlas = g.env.View.Version
+		m.Wall = g.clocks.latest()
+		m.Revoked = g.revocations.known()
+	}
+}
+
+// adopt takes the next atlas, before it is in the environment.
+func (g *gate) adopt(next *atlas.Atlas) {
+	for i := range next.Shelves {
+		if id := next.Shelves[i].ID; next.IsLost(id) && !g.env.View.IsLost(id) {
+			g.lossIn = next.Version
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/env"
+)
+
+// Permits and the lease on the atlas end by clocks, and machines can be frozen together with all their clocks.
+// A proof rests on none. It shows that this proxy's atlas has every recovery that had revived an object, and every
+// revocation that had been confirmed, when a request arrived. It is one of two answers to a question that was asked after that:
+//
+//  1. All the voters of a shelf that is led here echo a stamp, and the atlas has each loss and revocation in that shelf's log.
+//     Every shelf logs a loss before anything is revived, and a revocation before it is confirmed. A shelf that is
+//     itself lost cannot hear all its voters, since its recovery has frozen one.
+//  2. Most proxies show no newer atlas. Most have saved a loss or a revocation by then too, and any two majorities meet.
+//
+// The first takes one round trip to a nearby region. The second is for when voters are missing, and asks every proxy.
+// All requests that have arrived by then share a question. spec/permits.pml models both.
+
+// rollCallPatience is how long the voters of a shelf get, before all proxies are asked. It outlasts any round trip.
+const rollCallPatience = 300 * time.Millisecond
+
+// prover gets proofs for the requests that wait for one. Each of those is open at the shell, which bounds their number.
+type prover struct {
+	env      *env.Env
+	replicas *replicaSet
+	catchUp  *catchUp
+
+	// Requests that arrived before asOf have their proof. Wanted is the arrival of the latest that needs one.
+	asOf, wanted time.Duration
+	waiting      []proofWait
+
+	askedAt, polledAt time.Duration
+	rollCalls         []rollCall // unanswered, oldest first, and none older than a second
+}
+
+// rollCall asks all voters of a shelf for an echo.
+type rollCall struct {
+	leader    *custody.Leader
+	stamp, at time.Duration
+}
+
+type proofWait struct {
+	arrived, deadline time.Duration
+	done              func(proved bool)
+}
+
+// want has a proof fetched for a request that may come to await it.
+func (p *prover) want(arrived time.Duration) { p.wanted = max(p.wanted, arrived) }
+
+// await calls done once a request has its proof, or at the deadline.
+func (p *prover) await(arrived, deadline time.Duration, done func(proved bool)) {
+	if arrived < p.asOf {
+		done(true)
+		return
+	}
+	p.want(arrived)
+	p.waiting = append(p.waiting, proofWait{arrived, deadline, done})
+}
+
+// ask begins a round, so its questions leave after all the requests that are dated earlier.
+func (p *prover) ask() {
+	now := p.env.Now
+	if p.wanted < p.asOf || p.wanted == 0 || p.wanted == now {
+		return
+	}
+	if p.wanted >= p.askedAt {
+		p.askedAt = now
+		if leader := p.replicas.wholeShelf(); leader != nil {
+			p.rollCalls = append(p.rollCalls, rollCall{leader, leader.AskAll(), now})
+		}
+	}
+	if at, needed := p.pollAt(); needed && at <= now {
+		p.polledAt = now
+		p.catchUp.pingAll()
+	}
+}
+
+// pollAt is when all proxies should be asked next, unless a proof comes first.
+func (p *prover) pollAt() (at time.Duration, needed bool) {
+	at = p.polledAt + p.catchUp.askAllEvery()/4
+	if p.wanted < p.polledAt { // this only makes up for lost messages
+		at = p.polledAt + p.catchUp.askAllEvery() + rollCallPatience
+	}
+	if len(p.rollCalls) > 0 {
+		at = max(at, p.rollCalls[0].at+rollCallPatience)
+	}
+	return at, p.wanted >= max(p.asOf, 1) && (p.wanted >= p.polledAt || len(p.waiting) > 0)
+}
+
+// wake is when ask has something to do, if it will.
+func (p *prover) wake() (at time.Duration, needed bool) {
+	at, needed = p.pollAt()
+	if p.wanted >= max(p.asOf, p.askedAt, 1) {
+		return p.wanted + 1, true
+	}
+	return at, needed
+}
+
+// advance takes the proofs that have come, and ends the waits that they cover.
+func (p *prover) advance() {
+	asOf := max(p.asOf, p.env.MostAgreed)
+	for _, call := range slices.Backward(p.rollCalls) {
+		if call.at > asOf && call.leader.Attests(call.stamp) {
+			asOf = call.at
+		}
+	}
+	p.rollCalls = slices.DeleteFunc(p.rollCalls, func(call rollCall) bool {
+		return call.at <= asOf || p.env.Now-call.at > time.Second || !call.leader.Open()
+	})
+	if asOf > p.asOf {
+		p.asOf = asOf
+		p.end(true, func(w proofWait) bool { return w.arrived < asOf })
+	}
+}
+
+func (p *prover) tick() { p.end(false, func(w proofWait) bool { return w.deadline <= p.env.Now }) }
+
+func (p *prover) end(proved bool, due func(proofWait) bool) {
+	var ended []proofWait
+	p.waiting = slices.DeleteFunc(p.waiting, func(w proofWait) bool {
+		if due(w) {
+			ended = append(ended, w)
+		}
+		return due(w)
+	})
+	for _, w := range ended {
+		w.done(proved)
+	}
+}
+
+// wholeShelf finds a shelf that is led here and has lately heard all its voters, or returns nil.
+func (r *replicaSet) wholeShelf() *custody.Leader {
+	for _, s := range r.shelves {
+		if s.open() && s.leader.Whole() {
+			return s.leader
+		}
+	}
+	return nil
+}
+
+// pingAll asks every proxy for the version of its atlas.
+func (c *catchUp) pingAll() {
+	for i := range c.env.View.Proxies {
+		if p := &c.env.View.Proxies[i]; p.ID != c.env.Self && p.State != atlas.Removed {
+			ping(c.env, p.ID)
+		}
+	}
+}
+
+// Unproved is the detail of a failure for want of a proof.
+const Unproved = "too few proxies answer to show that this one has missed no recovery or revocation"
+
+// Prove tells a version of the atlas that this proxy has, and that lacks no recovery or revocation from before the call.
+// It tells 0 if none could be proved in time. A request that is neither an operation nor a command should begin
+// with this, and have its token judged afterwards.
+func (n *Node) Prove(timeout time.Duration, done func(atlas.Version)) {
+	n.prover.await(n.env.Now, n.env.Now+timeout, func(proved bool) {
+		if proved {
+			done(n.env.View.Version)
+		} else {
+			done(0)
+		}
+	})
+}

@@ -1,0 +1,74 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// A proxy that was frozen with its clocks has missed the recoveries and revocations since, and cannot tell by itself.
+// So every route rests on something from outside:
+//
+//   - An operation or a read takes its date and the version that judged its token to the core, whose gate checks both.
+//   - A command has its token judged again by the atlas's leader.
+//   - Any other request waits until the core has proved its atlas, and is then judged by that.
+
+// parseSent reads the client's date for this attempt.
+func (x *exchange) parseSent() *problem {
+	text := x.header("Fletch-Sent")
+	if len(text) == 0 {
+		return nil
+	}
+	sent, err := strconv.ParseUint(string(text), 10, 62)
+	if err != nil || sent == 0 {
+		return invalid.because("Fletch-Sent is the cluster's time in milliseconds since 1970, and not %.40q", text)
+	}
+	x.attempt.Sent = object.Millis(sent)
+	return nil
+}
+
+// tellTime gives a service the cluster's time at which its request came, from which it reckons Fletch-Sent. A user has been told already.
+func (x *exchange) tellTime(answer *node.Answer) {
+	if x.identity == nil && answer.Outcome.Status.Ran() && answer.Wall != 0 {
+		came := int64(answer.Wall) - time.Since(x.Time()).Milliseconds()
+		x.Response.Header.SetBytesV("Fletch-Time", strconv.AppendInt(x.scratch.out[:0], came, 10))
+	}
+}
+
+// diagnosisPatience is how long a request for the status or the metrics waits for a proof.
+const diagnosisPatience = 500 * time.Millisecond
+
+// prove has the atlas proved for a route that needs that, and then judges the token again. A proxy that
+// can prove nothing still tells an operator why: see route.freshness.
+func (s *Server) prove(x *exchange, r *route) *problem {
+	if !r.needsProof() {
+		return nil
+	}
+	began, patience := time.Now(), x.timeout
+	optional := r.freshness() < node.CaughtUp
+	if optional {
+		patience = min(x.timeout/4, diagnosisPatience)
+	}
+	x.conn.socket.rest()
+	if !s.backend.Prove(patience) && !optional {
+		return fromRequest(object.Unavailable, node.Unproved, true)
+	}
+	x.timeout = x.left(began)
+	return s.reauthorize(x)
+}
+
+// needsProof is false of operations, reads and commands. A cut's command answers with what the atlas has,
+// and the objects of a restore and the follow-ups do not pass its leader.
+func (r *route) needsProof() bool {
+	switch {
+	case r.scopes == public || r.meter.operation != "" && r.pattern != "/v1/watch":
+		return false
+	case r.method == http.MethodGet:
+		return true
+	}
+	return r.method == http.MethodPut && r.pattern == "/v1/cuts/{id}" || r.pattern == "/v1/restores/{id}/objects" || strings.HasPrefix(r.pattern, "/v1/follow-ups/")
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+func TestAnAttemptTakesItsDateAndItsAtlasToTheCore(t *testing.T) {
+	h := start(t, Config{})
+	want := object.Attempt{Sent: 1_800_000_000_123, Judged: uint64(h.fake.Atlas().Version)}
+	h.expect(h.send("PUT /v1/objects/a", "1", "Fletch-Sent: 1800000000123"), http.StatusOK, "")
+	h.expect(h.send("PUT /v1/objects/a", "1"), http.StatusOK, "")
+	if ops, _ := h.fake.seen(); ops[0].Attempt != want || ops[1].Attempt != (object.Attempt{Judged: want.Judged}) {
+		t.Errorf("the writes come with %+v and %+v", ops[0].Attempt, ops[1].Attempt)
+	}
+	h.expect(h.send("GET /v1/objects/a", "", "Fletch-Sent: 1800000000123"), http.StatusOK, "")
+	if got := h.fake.attempt.Load(); *got != want {
+		t.Errorf("the read comes with %+v", *got)
+	}
+	for _, bad := range []string{"0", "-5", "+5", "1.5", "yesterday", "99999999999999999999"} {
+		h.expect(h.send("PUT /v1/objects/a", "2", "Fletch-Sent: "+bad), http.StatusBadRequest, "Fletch-Sent is the cluster's time")
+	}
+}
+
+// A thawed proxy's time is old, and it can give no answer of a shelf.
+func TestAServiceIsToldTheTimeOnlyWithAShelfsAnswer(t *testing.T) {
+	h := start(t, Config{})
+	for _, line := range []string{"PUT /v1/objects/a", "GET /v1/objects/a"} {
+		before := time.Now().UnixMilli()
+		told, _ := strconv.ParseInt(h.send(line, map[bool]string{true: "1"}[line[0] == 'P']).Header.Get("Fletch-Time"), 10, 64)
+		if told < before-2 || told > time.Now().UnixMilli() {
+			t.Errorf("%s at %d is told %d", line, before, told)
+		}
+	}
+	h.fake.play(script{fail: object.Unavailable})
+	if told := h.send("GET /v1/objects/a", "").Header.Get("Fletch-Time"); told != "" {
+		t.Errorf("a refusal tells the time %s", told)
+	}
+}
+
+// provedRoutes are all that answer without a shelf's check of the token, and without the atlas's leader.
+func provedRoutes(h *harness) (lines []string) {
+	for _, r := range h.server.routes {
+		if r.method == http.MethodGet && r.scopes != public && r.pattern != "/v1/objects/{key}" {
+			lines = append(lines, "GET "+strings.NewReplacer("{", "", "}", "").Replace(r.pattern))
+		}
+	}
+	return append(lines, "PUT /v1/cuts/id", "POST /v1/restores/id/objects", "POST /v1/follow-ups/id/retry", "DELETE /v1/follow-ups/id")
+}
+
+func TestWithoutAProofAProxyTellsOnlyWhatAilsIt(t *testing.T) {
+	h := start(t, Config{})
+	h.fake.prove.Store(new(func() bool { return false }))
+	for _, line := range provedRoutes(h) {
+		want := http.StatusServiceUnavailable
+		if line == "GET /v1/status" || line == "GET /metrics" {
+			want = http.StatusOK
+		}
+		if got := h.send(line, "").StatusCode; got != want {
+			t.Errorf("%s gets %d", line, got)
+		}
+	}
+	h.expect(h.send("PUT /v1/objects/a", "1"), http.StatusOK, "")
+	h.expect(h.send("GET /v1/objects/a", ""), http.StatusOK, "")
+}
+
+// The proof brings the atlas that a thawed proxy has missed.
+func TestATokenIsJudgedByTheAtlasThatWasProved(t *testing.T) {
+	h := start(t, Config{})
+	h.fake.prove.Store(new(func() bool {
+		h.fake.edit(func(a *atlas.Atlas) {
+			a.Tokens = slices.DeleteFunc(a.Tokens, func(token atlas.Token) bool { return token.Name == "leaked" })
+		})
+		return true
+	}))
+	for _, line := range provedRoutes(h) {
+		_, leaked := h.mint(client.TokenSpec{Name: "leaked", Scopes: []string{"admin"}})
+		if got := h.send(line, "", leaked).StatusCode; got != http.StatusUnauthorized {
+			t.Errorf("%s gets %d", line, got)
+		}
+	}
+}
+
+func TestARevocationSaysWhatItHasNotReached(t *testing.T) {
+	h := start(t, Config{})
+	h.fake.play(script{unreached: []object.ShelfID{4, 7}})
+	h.expect(h.send("DELETE /v1/tokens/leaked", ""), http.StatusGatewayTimeout, `"unreached_shelves":[4,7]`)
+	h.fake.play(script{})
+	h.fake.edit(func(a *atlas.Atlas) { a.Proxies[2].State = atlas.Down })
+	h.expect(h.send("DELETE /v1/tokens/leaked", ""), http.StatusOK, "frankfurt-1")
+}

@@ -1,0 +1,43 @@
+# Dated requests
+
+## The problem
+[Bug 67](bug-67-frozen-majority.md): a shelf's majority is frozen with all its clocks, the shelf is recovered, and the majority thaws while cut off. It served for the rest of its permit.
+An expected failure showed it on every run. We had a proof that nothing could be done. It assumed that the voters see nothing from outside the freeze, and forgot the request.
+
+## Where the date comes from
+- *The operation's ID.* It costs no header, and old clients send it. But a retry keeps its ID, and the retry is just what comes after a freeze. Reads have none.
+- *The client's wall clock.* A device that is a minute slow would defeat the check, and one that is fast would always wait.
+- *Chosen: the cluster's time from the client's last answer, plus what has passed since.* It counts from when that request was sent, so it errs late, which only costs time.
+  Only a shelf's answer teaches it, since a thawed proxy puts its old time on refusals.
+
+The origin takes the later of that date and its own time. Either clock may be the one that ran.
+
+## What the date is held against
+- *The origin's lease on the atlas.* That needs no new field: "my atlas was current at T, so nothing was revived before T + 10 s". But a thawed leader of the atlas renews the lease of an origin whose clock is right. Reasoned, and not built.
+- *The permit's end, worked out by the holder.* That was the prototype. It has a hole: the holder's clocks have run, and it gets a permit from another shelf whose whole quorum was frozen.
+  The holder then dates that permit by right clocks. `TestAPermitFromAThawedQuorumCoversNoLaterRequest` shows it on 30 proxies. The model missed it with seven proxies, since an island that large is a majority there, and finds it with nine (`BREAK_PASS_END`).
+- *Chosen: the end is worked out by whoever earned the time, and travels with the permit.*
+
+## The proof, for a request without a date
+| Who is asked | Undated read, where a dated one takes 20 ms | Why, or why not |
+|---|---|---|
+| the atlas's leader, after the answer (the prototype) | 40 ms next to that leader, and its round trip more elsewhere | its quorum may have been frozen too, and the atlas recovered |
+| most proxies | 94 to 131 ms | always sound, but a message to every proxy |
+| *chosen:* all voters of the origin's own shelf, beside the request | 24 ms in Osaka and Frankfurt, 51 ms in Virginia | it is the second source of permits, asked afresh. Most proxies are the fallback |
+
+Those are means of ten reads in the simulator, on 10 regions of 4, except the prototype's. Writes differ by 1 to 4 ms. On 5 regions, where Virginia's third region is far, it is 154 ms against 94.
+4 ms of each is the least gap between two heartbeats to a voter.
+
+A proof says that the origin's atlas lacks no loss, and not that some one shelf is alive. So it can begin before the shelf is known, all waiting requests share it, and it serves for listings, backups and [revocations](revocations-in-the-log.md) too.
+For those it comes first, and replies from shelves that the atlas calls lost are dropped.
+
+## Watches
+A watch has no request to date, so its proxy's clock stands in. Our first guess was that checking the holder's answers would do. The simulator's checker then caught an old state that came along the tree, from a thawed proxy whose own check had gone by its own old clock.
+So states that are passed on carry their sender's time and atlas. A watch whose own proxy was frozen is [bug 161](bug-161-late-stale-after-a-freeze.md).
+
+## What it costs
+- A dated operation waits for nothing more. Its answer has 9 bytes more between proxies and its request up to 9, and it has a header of 28 bytes each way.
+- An undated one waits as above, and causes up to four heartbeats, shared by all that come within 4 ms. That is curl, the first release's clients, and each client's first request.
+- While a voter of its shelf is missing, an origin with undated clients pings every proxy: at most four times a second among 400.
+- With neither a whole shelf nor most proxies, an undated request is not served, though a permit from the atlas's leader might allow it.
+- None of this holds before cluster version 2.
