@@ -3,6 +3,7 @@ package testrunner
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -134,7 +135,7 @@ func (t *test) tryCall(a arguments) (starlark.Value, error) {
 func expecting(want outcome) func(*test, arguments) (starlark.Value, error) {
 	return func(t *test, a arguments) (starlark.Value, error) {
 		words, isText := "", false
-		if len(a.positional) > 1 {
+		if len(a.positional) > 1 || len(a.positional) == 1 && slices.ContainsFunc(a.named, namesProcedure) {
 			words, isText = starlark.AsString(a.positional[0])
 		}
 		if !isText {
@@ -151,6 +152,8 @@ func expecting(want outcome) func(*test, arguments) (starlark.Value, error) {
 		return starlark.String(c.Err.Detail), nil
 	}
 }
+
+func namesProcedure(named starlark.Tuple) bool { return named[0] == starlark.String("procedure") }
 
 // request makes the call that some arguments describe.
 func (t *test) request(a arguments) (*call, error) {

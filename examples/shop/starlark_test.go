@@ -1,0 +1,9 @@
+package shop_test
+
+import (
+	"testing"
+
+	"github.com/halden-market/fletch/internal/shell/testrunner/gotest"
+)
+
+func TestTheProcedures(t *testing.T) { gotest.Run(t, "", 20) }
