@@ -138,8 +138,10 @@ def confirm(objects, args, ctx):
         _mark_seats(ctx, order, "sold")
         ctx.send("storefront-warehouse", {"order": order["id"], "shopper": account.value["shopper"], "tickets": order["tickets"]})
     else:
-        if order and order["status"] in ("cancelled", "expired"):
-            order["status"] = "refunded"
+        if order:
+            order["refunded"] = order.get("refunded", 0) + args["amount"]
+            if order["status"] in ("cancelled", "expired"):
+                order["status"] = "refunded"
         ctx.send("storefront-bank", {"refund": payment.key, "amount": args["amount"]})
     payment.value = {"order": args["order"], "amount": args["amount"], "accepted": accepted}
     return payment.value

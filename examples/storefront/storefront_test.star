@@ -104,6 +104,14 @@ def test_a_payment_is_confirmed_twice(t):
 def test_an_order_is_paid_twice(t):
     t.equal(ending(t, 119, ["1", "2", "1", "2"]), {"order": "paid", "seat": "sold", "delivered": 1, "refunds": 1})
 
+def test_an_order_tells_how_much_has_been_refunded(t):
+    let_in(t, "ann")
+    o = order(t, "ann", "A1")
+    pay(t, "short", "ann", dict(o, total = 500))
+    for payment in ["1", "2", "2", "3"]:
+        pay(t, payment, "ann", o)
+    t.equal([orders(t, "ann")[0][field] for field in ["status", "refunded"]], ["paid", 500 + 2 * 12000])
+
 def test_an_order_is_never_paid(t):
     t.equal(ending(t, 119, []), {"order": "expired", "seat": "free", "delivered": 0, "refunds": 0})
 

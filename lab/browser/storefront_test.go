@@ -151,9 +151,15 @@ func (b shopper) isTold(text string) {
 
 func seat(name string) string { return fmt.Sprintf(".seat[value=%s]", name) }
 
+// awaitReady waits until a click would not be taken for the second half of a double click.
+func (b shopper) awaitReady(selector string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf("(window.told = [], (e => e?.checkVisibility() && !e.closest('[data-locked]'))(document.querySelector(%q)))", selector))
+}
+
 func (b shopper) click(selector string) {
 	b.t.Helper()
-	b.await(fmt.Sprintf("window.told = [], document.querySelector(%q)?.checkVisibility()", selector))
+	b.awaitReady(selector)
 	b.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
@@ -262,6 +268,7 @@ func TestStorefrontInTwoBrowsersWhileAProxyDies(t *testing.T) {
 	t.Log("Bob pays for an order that he has cancelled, and is refunded.")
 	bob.click("#checkout")
 	bob.await("window.bank = orders.querySelector('a:focus')?.href")
+	bob.awaitReady("#orders button")
 	bob.do(chromedp.KeyEvent(kb.Tab + kb.Enter))
 	ann.sees("B3", "free")
 	bob.await("location = window.bank")

@@ -1,4 +1,4 @@
-import { euros, h } from "./dom.js";
+import { euros, h, press } from "./dom.js";
 
 const descriptions = { free: "free", mine: "held for you", ordered: "in your unpaid order", bought: "yours", held: "held by somebody else", sold: "sold" };
 const steps = { ArrowLeft: [0, -1], ArrowRight: [0, 1], ArrowUp: [-1, 0], ArrowDown: [1, 0] };
@@ -48,11 +48,8 @@ export class SeatMap {
     }
   }
 
-  async #press(key, button) {
-    if (button.ariaDisabled === "true" || button.ariaBusy) return;
-    button.ariaBusy = true;
-    await this.#choose(key, button.value);
-    button.ariaBusy = null;
+  #press(key, button) {
+    if (button.ariaDisabled !== "true") press(button, button, this.#choose(key, button.value));
   }
 
   #step(event) {

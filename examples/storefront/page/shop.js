@@ -1,6 +1,7 @@
 // All that the page says to Fletch. Its calls change objects, and one watch brings the changes
 // back, whoever made them. The page draws only what the watch brings.
 import { Client } from "./fletch.min.js";
+import { Progress } from "./progress.js";
 import * as view from "./view.js";
 
 const show = "show/aurora";
@@ -12,9 +13,13 @@ const region = regions.find((r) => r.name === query.get("region"));
 if (name && region) shop().catch(view.fail);
 else view.askWho(regions);
 
+function askForToken() {
+  return fetch("login", { method: "POST", body: new URLSearchParams({ name }) });
+}
+
 // The client calls this again whenever the token has expired.
 async function login() {
-  const response = await fetch("login", { method: "POST", body: new URLSearchParams({ name }) });
+  const response = await askForToken();
   if (!response.ok) throw new Error("the login has failed");
   return response.text();
 }
@@ -34,19 +39,28 @@ async function inTurn(request) {
 }
 
 async function shop() {
+  const tried = await askForToken();
+  if (tried.status === 400) return view.askWho(regions, await tried.text());
   view.greet(name, region.name);
   const fletch = new Client({ urls: region.urls, token: login });
   const [{ sub }, { value: programme }] = await Promise.all([inTurn(() => fletch.caller()), inTurn(() => fletch.get(show))]);
   const account = `${show}/account/${sub}`;
   const door = `${show}/door`;
-  const call = (procedure, keys, args) => fletch.call(`storefront.${procedure}`, { write: [account, ...keys], args });
+  const drawn = new Progress();
 
-  view.open(programme, {
+  // A call is over once the watch has brought its change. Until then the page shows the old buttons.
+  async function call(procedure, keys, args) {
+    const { versions } = await fletch.call(`storefront.${procedure}`, { write: [account, ...keys], args });
+    await drawn.reaches(versions[account]);
+  }
+
+  const back = String(new URLSearchParams({ name, region: region.name }));
+  view.open(programme, query.get("paid"), {
     hold: (section, seat) => call("hold", [section], { seat }),
     release: (section, hold) => call("release", [section], { hold }),
     checkout: () => call("checkout", []),
     cancel: (order) => call("cancel", [], { order: order.id }),
-    bank: (order) => `bank?${new URLSearchParams({ account, order: order.id, amount: order.total, back: String(query) })}`,
+    bank: (order) => `bank?${new URLSearchParams({ account, order: order.id, amount: order.total, back })}`,
   });
 
   const objects = {};
@@ -57,5 +71,6 @@ async function shop() {
     if (event.type === "live") stale.delete(event.key);
     if (event.type === "object" && event.key === account && event.version === 0) inTurn(() => call("join", [door])).catch(view.fail);
     view.draw({ account: objects[account], door: objects[door], sections: objects, stale: stale.size > 0 });
+    if (event.type === "object" && event.key === account) drawn.advance(event.version);
   }
 }

@@ -1,29 +1,32 @@
 // Draws the shop, and turns clicks and keys into the actions that shop.js gives it.
-import { $, euros, h } from "./dom.js";
+import { $, euros, h, press } from "./dom.js";
 import { now } from "./fletch.min.js";
 import { SeatMap } from "./seatmap.js";
 
-const statuses = { unpaid: "To pay", paid: "Paid", expired: "Expired", cancelled: "Cancelled", refunded: "Paid too late, refunded" };
+const statuses = { unpaid: "To pay", paid: "Paid", expired: "Expired", cancelled: "Cancelled", refunded: "Paid too late" };
 
-let actions, map, drawnAccount;
+let actions, map, drawnAccount, paidOrder;
 
-export function askWho(regions) {
+export function askWho(regions, refusal = "") {
+  Object.assign($("refusal"), { textContent: refusal, hidden: !refusal });
   $("regions").append(...regions.map(({ name }) => new Option(name)));
   $("welcome").hidden = false;
   $("welcome").querySelector("input").focus();
 }
 
 export function greet(name, region) {
-  $("who").textContent = `${name} · ${region}`;
+  $("who").replaceChildren(h("bdi", {}, name), h("span", {}, `· ${region}`));
   setLink("Connecting", "");
 }
 
-export function open(programme, given) {
+/** `paid` is the ID of the order from whose payment she has come back, if any. */
+export function open(programme, paid, given) {
   actions = given;
+  paidOrder = paid;
   map = new SeatMap($("sections"), programme.sections, choose);
   $("title").textContent = document.title = programme.title;
   $("details").textContent = programme.details;
-  $("checkout").onclick = () => attempt(actions.checkout(), "Your order is ready for payment.");
+  $("checkout").onclick = inBasket(() => attempt(actions.checkout(), "Your order is ready for payment."));
   $("shop").hidden = false;
   setInterval(drawCountdowns, 1000);
 }
@@ -53,8 +56,14 @@ function choose(section, seat) {
   return attempt(actions.hold(section, seat), `Seat ${seat} is held for you.`);
 }
 
+// Each button beside the map moves the others, so they all wait for it.
+function inBasket(action) {
+  return (event) => press(event.currentTarget, $("basket"), action());
+}
+
 // A rejection has the procedure's own words. If the outcome is unknown, the watch will tell.
 async function attempt(call, success) {
+  const slow = setTimeout(() => notify("Still working on it…", "lasting"), 1000);
   try {
     await call;
     notify(success);
@@ -62,6 +71,8 @@ async function attempt(call, success) {
     const busy = status === 429 ? `We are very busy. Please try again in ${seconds(retryAfterMs)}, if nothing has changed by then.` : undefined;
     const rejected = faulty ? "Something went wrong at our end, and nothing has changed." : detail;
     notify(busy ?? { rejected, refused: "That did not go through. Please try again." }[outcome] ?? "We cannot tell yet whether that went through.");
+  } finally {
+    clearTimeout(slow);
   }
 }
 
@@ -95,24 +106,46 @@ function drawAccount({ admitted, holds, orders }) {
   $("checkout").textContent = `Check out · ${euros(total)}`;
   $("history").hidden = orders.length === 0;
   $("orders").replaceChildren(...orders.map(orderLine).reverse());
+  drawPayment(orders.find((order) => order.id === paidOrder));
   drawCountdowns();
   if (hadFocus && !hadFocus.checkVisibility()) ($("orders").querySelector("a") ?? $("holds").querySelector("button") ?? map).focus();
 }
 
 function holdLine([, { ticket, until }]) {
-  const remove = h("button", { ariaLabel: `Release seat ${ticket.seat}`, onclick: () => choose(ticket.section, ticket.seat) }, "×");
+  const remove = h("button", { ariaLabel: `Release seat ${ticket.seat}`, onclick: inBasket(() => choose(ticket.section, ticket.seat)) }, "×");
   return h("li", {}, h("b", {}, ticket.seat), h("time", { until }), h("span", { className: "price" }, euros(ticket.price)), remove);
 }
 
 function orderLine(order) {
   const seats = order.tickets.map((ticket) => ticket.seat).join(", ");
   const line = h("li", {}, h("b", {}, seats), euros(order.total), h("span", { className: `badge ${order.status}` }, statuses[order.status]));
+  if (order.refunded) line.append(h("p", {}, refund(order)));
   if (order.status === "unpaid") {
     const pay = h("a", { className: "primary", href: actions.bank(order) }, "Pay within ", h("time", { until: order.until }));
-    const cancel = h("button", { onclick: () => attempt(actions.cancel(order), "Your order is cancelled.") }, "Cancel");
+    const cancel = h("button", { onclick: inBasket(() => attempt(actions.cancel(order), "Your order is cancelled.")) }, "Cancel");
     line.append(h("div", {}, pay, cancel));
   }
   return line;
+}
+
+// On a phone her orders are below the map, and out of sight.
+function drawPayment(order) {
+  $("payment").hidden = !order;
+  if (!order) return;
+  const seats = order.tickets.map((ticket) => ticket.seat);
+  const ended = ["This order has ended", "If the bank has taken your money, we will refund it."];
+  const [title, text] = {
+    unpaid: ["Waiting for the bank…", "Your seats stay held until the time to pay is up."],
+    paid: ["Thank you", seats.length > 1 ? `Seats ${seats.join(", ")} are yours.` : `Seat ${seats[0]} is yours.`],
+    refunded: ["Your payment came too late", "The order had ended."],
+  }[order.status] ?? ended;
+  $("payment").className = `card ${order.status}`;
+  $("payment").replaceChildren(h("h2", {}, title), h("p", {}, `${text} ${refund(order)}`));
+}
+
+function refund({ status, refunded }) {
+  if (!refunded) return "";
+  return `${status === "paid" ? "You have paid more than was due, and " : ""}${euros(refunded)} has been refunded.`;
 }
 
 // These only inform. It is the cluster's clock that ends a hold, even if the page is closed.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"log"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -24,8 +25,8 @@ func (Bank) Ask(w http.ResponseWriter, r *http.Request) {
 // Pay takes the money, and sends the shopper back without waiting for the shop to hear of it.
 func (b Bank) Pay(w http.ResponseWriter, r *http.Request) {
 	amount, err := strconv.Atoi(r.FormValue("amount"))
-	if err != nil {
-		http.Error(w, "the amount is a number of cents", http.StatusBadRequest)
+	if err != nil || amount <= 0 {
+		http.Error(w, "the amount is a number of cents, above 0", http.StatusBadRequest)
 		return
 	}
 	confirmation := client.Call{
@@ -35,7 +36,7 @@ func (b Bank) Pay(w http.ResponseWriter, r *http.Request) {
 	for _, delay := range manners[r.FormValue("manner")] {
 		time.AfterFunc(delay, func() { b.confirm(confirmation) })
 	}
-	http.Redirect(w, r, back(r), http.StatusSeeOther)
+	http.Redirect(w, r, back(r)+"&paid="+url.QueryEscape(r.FormValue("order")), http.StatusSeeOther)
 }
 
 // manners are the ways in which the form can ask the bank to behave: when it will confirm.

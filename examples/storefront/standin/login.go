@@ -1,9 +1,15 @@
 package standin
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"time"
+
+	"golang.org/x/text/secure/precis"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev/issuer"
@@ -27,10 +33,33 @@ func (l Login) Issuer() client.IssuerSpec {
 }
 
 func (l Login) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	token, err := l.key.Token(r.FormValue("name"), 10*time.Minute, map[string]any{"iss": loginID})
+	sub, err := subjectOf(r.FormValue("name"))
+	if err != nil {
+		http.Error(w, "That name is empty, or has a character that cannot be seen. Please choose another.", http.StatusBadRequest)
+		return
+	}
+	token, err := l.key.Token(sub, 10*time.Minute, map[string]any{"iss": loginID})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	_, _ = io.WriteString(w, token)
+}
+
+var plainName = regexp.MustCompile(`^[a-z0-9_.-]{1,40}$`)
+
+// subjectOf gives one "sub" to all the names that differ only in case, spacing or the way in which a letter is encoded.
+//
+// A "sub" must fit into a key, where a Cyrillic letter takes six bytes. So any name but a plain one gets a
+// digest, as a real login gives each account a short ID. No plain name has its capital letter.
+func subjectOf(name string) (string, error) {
+	folded, err := precis.Nickname.CompareKey(name)
+	if err != nil || plainName.MatchString(folded) {
+		return folded, err
+	}
+	if folded == "" {
+		return "", errors.New("the name is empty")
+	}
+	digest := sha256.Sum256([]byte(folded))
+	return "U" + hex.EncodeToString(digest[:16]), nil
 }
