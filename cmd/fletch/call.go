@@ -13,7 +13,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/shell/plaintext"
+	"github.com/halden-market/fletch/internal/shell/offline"
 	"github.com/halden-market/fletch/library"
 )
 
@@ -64,7 +64,7 @@ func newDeploy() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "deploy FILE | --library NAME",
 		GroupID: groupUse,
-		Short:   "Install a module of Starlark procedures on every proxy",
+		Short:   "Install a module of Starlark procedures, with the files that it loads, on every proxy",
 		Example: `  fletch deploy examples/shop/shop.star
   fletch deploy new-prices.star --module prices
   fletch deploy --library allot`,
@@ -75,7 +75,7 @@ func newDeploy() *cobra.Command {
 	shipped := cmd.Flags().Bool("library", false, "deploy a module that ships with Fletch: "+strings.Join(library.Names(), ", "))
 	cmd.MarkFlagsMutuallyExclusive("module", "library") // a library's follow-ups name their module
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		read := plaintext.ReadFile
+		read := offline.ReadSource
 		if *shipped {
 			read = library.Source
 		}

@@ -196,3 +196,20 @@ func TestADeployNotesTheModulesThatItNamesAndTheClusterLacks(t *testing.T) {
 		t.Errorf("%v, with the notes %q", err, &notes)
 	}
 }
+
+func TestLoadedFilesKeepTheirPathsAndLines(t *testing.T) {
+	inFolder(t,
+		"shop/shop.star", "load('../lib/money.star', 'fee')\n\ndef price(objects, args):\n    return fee(args)\n",
+		"lib/money.star", "def fee(cents):\n    print(zfill(7, 3))\n    return round(sum(cents) / 10)\n",
+		"shop/shop_test.star", "load('../lib/money.star', 'fee')\n\ndef test_x(t):\n    t.equal(fee([20, 6]), 3)\n    t.call('shop.price', read = ['k'], args = json.decode('1'))\n")
+	expectLine(t, "try shop/shop.star price -r k -a [20,6]", 0, "lib/money.star:2: 007\n3\n")
+	expectLine(t, "test", 1, "shop/shop_test.star:5: in test_x", "shop/shop.star:4: in price", "    lib/money.star:3: in fee\n        return round(sum(cents) / 10)")
+	expectLine(t, "bundle shop/shop.star", 0, "-- shop.star --\nload(", "\n-- ../lib/money.star --\ndef fee")
+	saved.Each(t, "saved.star", "NAME = 'Zoë'\n", func(t *testing.T, path string) {
+		t.Chdir(filepath.Dir(path))
+		if err := os.WriteFile("m.star", []byte("load('saved.star', 'NAME')\ndef f(objects, args): return NAME\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		expectLine(t, "try m.star f -r k", 0, `"Zoë"`)
+	})
+}

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "865d7250b78d674f"
+const goldenDigest = "5cc494fec411a5f9"

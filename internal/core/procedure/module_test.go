@@ -110,7 +110,7 @@ func TestCompileErrors(t *testing.T) {
 		define("return nowhere"):            "m.star:2:12: undefined: nowhere",
 		define("args() += 1"):               "m.star:2:12: cannot apply += to this",
 		"x = 1\nx += 1":                     "m.star:2:1: cannot reassign global x declared at m.star:1:1",
-		"load('other.star', 'x')":           "m.star:1:1: a module cannot load another",
+		"load('other.star', 'x')":           "m.star:1:1: the source lacks other.star; `fletch deploy` and `fletch bundle` put a module's files together",
 		"\nx = [][0]":                       "m.star:2:7: index 0 out of range: empty list",
 		"x = [0 for _ in range(1 << 30)]":   "the limit of 1000000 steps is used up",
 		"x = []\nx.append(x)":               "m.star: global x: a value contains itself, or is nested more than 200 deep",

@@ -55,7 +55,7 @@ type form struct{ statement, receiver string }
 
 // everyForm takes the names from the interpreter, so that none can be forgotten.
 func everyForm() (forms []form) {
-	for _, name := range new(rulebook).declare(new(meter).environment()).Keys() {
+	for _, name := range append(new(rulebook).declare(new(meter).environment()).Keys(), "json.encode", "json.decode") {
 		for _, args := range []string{"a", "*a", "**a", "a, b", "a, key = b", "sep = b, *a", "*a, **b", "a, 'value', b"} {
 			if name[0] >= 'a' {
 				forms = append(forms, form{statement: name + "(" + args + ")"})

@@ -28,7 +28,7 @@ func (b *rulebook) declare(names starlark.StringDict) starlark.StringDict {
 	for name, add := range map[string]func(starlark.Tuple, []starlark.Tuple) error{"allow_call": b.allowCall, "allow_read": b.allowRead, "priority": b.priority} {
 		names[name] = starlark.NewBuiltin(name, func(_ *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
 			if b.closed {
-				return nil, fmt.Errorf("%s belongs at a module's top level", name)
+				return nil, fmt.Errorf("%s belongs at a module's top level, in its own file", name)
 			}
 			if len(b.Calls)+len(b.Reads)+len(b.priorities) >= maxRules || len(args) > maxRules {
 				return nil, fmt.Errorf("a module has at most %d rules", maxRules)

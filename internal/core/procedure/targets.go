@@ -22,7 +22,7 @@ func (t Target) Module() string {
 	return module
 }
 
-// Targets lists those of a module, in the order of its source.
+// Targets lists those of a module, file by file.
 func (m *Module) Targets() []Target { return m.targets() }
 
 // CheckTargets reports a target that is known to be missing: from this module, or from another that is deployed.
@@ -48,26 +48,44 @@ func (m *Module) CheckTargets(deployed func(module string) (procedures []string,
 
 // findTargets takes a source that compiles. It parses that again, since instrument hides the calls.
 func findTargets(file, source string) (targets []Target) {
-	tree, err := Dialect.Parse(file, source, 0)
-	if always := func(string) bool { return true }; err != nil || resolve.File(tree, always, always) != nil {
-		return nil
+	trees, _ := parseSource(file, source)
+	exports := map[string]map[string]*syntax.Literal{} // by file and name
+	for _, tree := range trees {
+		always := func(string) bool { return true }
+		_ = resolve.File(tree.File, always, always)
+		constants := constantsOf(tree.File, exports)
+		syntax.Walk(tree.File, func(node syntax.Node) bool {
+			if call, is := node.(*syntax.CallExpr); is {
+				targets = appendTargets(targets, scheduledBy(call), constants)
+			}
+			return true
+		})
 	}
-	constants := map[*resolve.Binding]*syntax.Literal{}
+	return targets
+}
+
+// constants are the names of a file that stand for literals, by the places where they are bound.
+type constants map[*syntax.Ident]*syntax.Literal
+
+// constantsOf also adds those that the file defines to exports.
+func constantsOf(tree *syntax.File, exports map[string]map[string]*syntax.Literal) constants {
+	found := constants{}
+	exports[tree.Path] = map[string]*syntax.Literal{}
 	for _, stmt := range tree.Stmts {
-		if s, is := stmt.(*syntax.AssignStmt); is {
+		switch s := stmt.(type) {
+		case *syntax.AssignStmt:
 			global, isName := s.LHS.(*syntax.Ident)
 			if literal, isLiteral := unparen(s.RHS).(*syntax.Literal); isName && isLiteral {
-				constants[global.Binding.(*resolve.Binding)] = literal
+				found[global] = literal
+				exports[tree.Path][global.Name] = literal
+			}
+		case *syntax.LoadStmt:
+			for i, name := range s.To {
+				found[name] = exports[s.ModuleName()][s.From[i].Name]
 			}
 		}
 	}
-	syntax.Walk(tree, func(node syntax.Node) bool {
-		if call, is := node.(*syntax.CallExpr); is {
-			targets = appendTargets(targets, scheduledBy(call), constants)
-		}
-		return true
-	})
-	return targets
+	return found
 }
 
 // scheduledBy returns the argument that names a procedure, if a call is of ctx.later. Nothing else has such a method.
@@ -87,13 +105,13 @@ func scheduledBy(call *syntax.CallExpr) syntax.Expr {
 	return nil
 }
 
-func appendTargets(targets []Target, name syntax.Expr, constants map[*resolve.Binding]*syntax.Literal) []Target {
+func appendTargets(targets []Target, name syntax.Expr, constants constants) []Target {
 	var literal *syntax.Literal
 	switch e := unparen(name).(type) {
 	case *syntax.CondExpr:
 		return appendTargets(appendTargets(targets, e.True, constants), e.False, constants)
 	case *syntax.Ident:
-		literal = constants[e.Binding.(*resolve.Binding)]
+		literal = constants[e.Binding.(*resolve.Binding).First]
 	case *syntax.Literal:
 		literal = e
 	}

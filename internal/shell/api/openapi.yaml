@@ -393,7 +393,7 @@ paths:
         required: true
         content:
           text/plain:
-            schema: {type: string, description: Starlark source of up to 256 KiB of UTF-8.}
+            schema: {type: string, description: "Starlark source of up to 256 KiB of UTF-8. For a module that loads other files, what `fletch bundle` prints."}
       responses:
         "200":
           description: The same source again keeps its version.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 )
 
 func TestAModuleIsListedShownRolledBackAndRemoved(t *testing.T) {
@@ -140,4 +141,26 @@ func TestADeployThatNamesAMissingProcedureIsRefused(t *testing.T) {
 	h.expect(h.send("POST /v1/procedures/a/rollback?to=1", ""), 200, `"version":3`)
 	h.expect(h.send("DELETE /v1/procedures/b", ""), 200, "")
 	h.expect(deploy("a", "b.h"), 200, `"version":4`)
+}
+
+func TestAModuleThatAnOldProxyCouldNotCompileWaitsForTheClusterVersion(t *testing.T) {
+	h := start(t, Config{})
+	raise := func(version format.Version) {
+		next := h.Atlas().Edit()
+		next.Format = format.At(version)
+		h.atlas.Store(next)
+	}
+	sources := []string{"def f(objects, args): return sum(args)", "-- m.star --\nload('a.star', 'x')\ndef f(objects, args): pass\n-- a.star --\nx = 1\n"}
+	raise(1)
+	for _, source := range sources {
+		h.expect(h.send("PUT /v1/procedures/m", source, "Content-Type: text/plain"), 400, "needs cluster version 2")
+		if _, p := checkSetup(&client.Setup{Modules: []client.ModuleSource{{Module: client.Module{Name: "m"}, Source: source}}}, 1); p == nil {
+			t.Errorf("a restore takes %q", source)
+		}
+	}
+	h.expectUntouched()
+	raise(2)
+	for _, source := range sources {
+		h.expect(h.send("PUT /v1/procedures/m", source, "Content-Type: text/plain"), 200, "")
+	}
 }

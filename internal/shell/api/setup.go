@@ -10,6 +10,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/users"
@@ -74,7 +75,7 @@ func describeSetup(s atlas.Setup, secrets bool) client.Setup {
 	return described
 }
 
-func checkSetup(described *client.Setup) (s *atlas.Setup, p *problem) {
+func checkSetup(described *client.Setup, inUse format.Version) (s *atlas.Setup, p *problem) {
 	s = &atlas.Setup{CORS: atlas.CORS{Origins: described.Origins}}
 	if slices.ContainsFunc(described.Origins, func(origin string) bool { return origin != "*" && !isOrigin(origin) }) {
 		return nil, invalid.because("%.200q are not all origins", described.Origins)
@@ -82,7 +83,8 @@ func checkSetup(described *client.Setup) (s *atlas.Setup, p *problem) {
 	if len(described.Endpoints) > atlas.MaxEndpoints {
 		return nil, invalid.because("a cluster has at most %d endpoints", atlas.MaxEndpoints)
 	}
-	if s.Modules, p = checkEach(described.Modules, storedModule); p != nil {
+	module := func(m client.ModuleSource) (atlas.Module, *problem) { return storedModule(m, inUse) }
+	if s.Modules, p = checkEach(described.Modules, module); p != nil {
 		return nil, p
 	}
 	if s.Tokens, p = checkEach(described.Tokens, storedToken); p != nil {
@@ -106,13 +108,17 @@ func checkEach[In, Out any](all []In, check func(In) (Out, *problem)) (checked [
 	return checked, nil
 }
 
-func storedModule(m client.ModuleSource) (atlas.Module, *problem) {
+func storedModule(m client.ModuleSource, inUse format.Version) (atlas.Module, *problem) {
 	module := atlas.Module{Name: m.Name, Version: max(m.Version, 1), Source: m.Source}
 	if !IsName(m.Name) {
 		return module, invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", m.Name)
 	}
 	// A deploy also limits the time that this takes, but a slower machine is no reason to refuse a whole backup.
-	if _, err := procedure.Compile(module.Name, module.Source); err != nil {
+	compiled, err := procedure.Compile(module.Name, module.Source)
+	if err == nil {
+		err = compiled.CheckVersion(inUse)
+	}
+	if err != nil {
 		return module, invalid.because("%v", err)
 	}
 	return module, nil

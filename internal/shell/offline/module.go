@@ -2,8 +2,10 @@ package offline
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/api"
@@ -14,13 +16,30 @@ import (
 // Module is one that a cluster would take.
 type Module struct {
 	*procedure.Module
-	Name string
-	path string // empty for one of the library
+	Name    string
+	path    string // empty for one of the library
+	bundled bool
+}
+
+// ReadSource returns what is deployed for a file: the file, with all that it loads.
+func ReadSource(path string) ([]byte, error) {
+	text, err := plaintext.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	source, err := procedure.Bundle(filepath.Base(path), string(text), func(loaded string) ([]byte, error) {
+		text, err := plaintext.ReadFile(filepath.Join(filepath.Dir(path), loaded))
+		if err == nil && !utf8.Valid(text) {
+			err = fmt.Errorf("%s is not UTF-8", loaded)
+		}
+		return text, err
+	})
+	return []byte(source), err
 }
 
 // FromFile names the module after its file, unless it is given a name.
 func FromFile(path, name string) (*Module, error) {
-	source, err := plaintext.ReadFile(path)
+	source, err := ReadSource(path)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +61,7 @@ func compile(name, source, path string) (*Module, error) {
 		return nil, err
 	}
 	// What it lacks itself is reported once, and not by each test that deploys it.
-	module := &Module{Module: compiled, Name: name, path: path}
+	module := &Module{Module: compiled, Name: name, path: path, bundled: procedure.IsBundle(source)}
 	return module, New(0).Deploy(module)
 }
 
@@ -57,4 +76,9 @@ func (m *Module) locate(trace procedure.Trace) procedure.Trace {
 	return trace
 }
 
-func (m *Module) pathOf(file string) string { return cmp.Or(m.path, file) }
+func (m *Module) pathOf(file string) string {
+	if m.bundled {
+		return filepath.Join(filepath.Dir(m.path), file)
+	}
+	return cmp.Or(m.path, file)
+}

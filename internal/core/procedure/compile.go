@@ -1,0 +1,105 @@
+package procedure
+
+import (
+	"fmt"
+	"strings"
+
+	"go.starlark.net/resolve"
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"github.com/halden-market/fletch/internal/core/format"
+)
+
+// extendedSince is the cluster version that has bundles, and the built-in functions of tools.go.
+const extendedSince format.Version = 2
+
+// compiler compiles the files of one module, each after those that it loads.
+type compiler struct {
+	predeclared starlark.StringDict
+	functions   int                        // in all files so far
+	exports     map[string]map[string]bool // by file
+	programs    []*starlark.Program
+	// novelty is the first thing that the first release lacks, with its place.
+	novelty string
+}
+
+func compile(name, source string) (*compiler, error) {
+	if len(source) > MaxSourceBytes {
+		return nil, fmt.Errorf("%s: a module has at most %d bytes, this one has %d", name, MaxSourceBytes, len(source))
+	}
+	trees, err := parseSource(name, source)
+	if err != nil {
+		return nil, err
+	}
+	c := &compiler{predeclared: new(rulebook).declare(new(meter).environment()), exports: map[string]map[string]bool{}}
+	if IsBundle(source) {
+		c.novelty = name + ": a module of several files"
+	}
+	for _, tree := range trees {
+		if err := c.add(tree.File); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func (c *compiler) add(tree *syntax.File) (err error) {
+	if err := c.checkLoads(tree); err != nil {
+		return err
+	}
+	if c.functions, err = instrument(tree, c.functions); err != nil {
+		return err
+	}
+	// The resolver's search for a likely spelling of each undefined name is
+	// quadratic, so it is told that all names exist.
+	program, err := starlark.FileProgram(tree, func(string) bool { return true })
+	if err != nil {
+		return err
+	}
+	c.programs = append(c.programs, program)
+	c.exports[tree.Path] = map[string]bool{}
+	for _, global := range tree.Module.(*resolve.Module).Globals {
+		c.exports[tree.Path][global.First.Name] = !strings.HasPrefix(global.First.Name, hidden)
+	}
+	return c.checkDefined(tree)
+}
+
+// checkLoads keeps the hooks of one file from another, since load takes any string for a name. It also spares
+// the interpreter its search for a likely spelling.
+func (c *compiler) checkLoads(tree *syntax.File) error {
+	for _, load := range loadsOf(tree) {
+		for _, name := range load.From {
+			if !c.exports[load.ModuleName()][name.Name] {
+				return fmt.Errorf("%s: %s does not define %.80q", load.Load, load.ModuleName(), name.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *compiler) checkDefined(tree *syntax.File) (err error) {
+	syntax.Walk(tree, func(node syntax.Node) bool {
+		id, isName := node.(*syntax.Ident)
+		if !isName || err != nil {
+			return err == nil
+		}
+		switch binding, _ := id.Binding.(*resolve.Binding); {
+		case binding == nil || binding.Scope != resolve.Predeclared:
+		case !c.predeclared.Has(id.Name):
+			err = syntax.Error{Pos: id.NamePos, Msg: "undefined: " + id.Name}
+		case c.novelty == "" && isTool(id.Name):
+			c.novelty = fmt.Sprintf("%s: %s", id.NamePos, id.Name)
+		}
+		return err == nil
+	})
+	return err
+}
+
+// CheckVersion reports why a cluster at some version may not be given the module: one of its proxies could be unable to compile it.
+func (m *Module) CheckVersion(inUse format.Version) error {
+	if m.novelty == "" || inUse >= extendedSince {
+		return nil
+	}
+	return fmt.Errorf("%s needs cluster version %d, and this cluster is at %d: finish its upgrade first", m.novelty, extendedSince, inUse)
+}
