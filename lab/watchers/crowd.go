@@ -205,17 +205,21 @@ func (c *Crowd) add(i int, after time.Duration) {
 
 func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 	trails := NewTrails(w, c.Now())
+	exit := ctx.Value(exitKey{}).(*exit)
+	var lapsedOn [len(trails)]int32
 	for e, err := range c.clients[[2]int{w.Region, w.Proxy}].Watch(ctx, string(w.Keys[0]), string(w.Keys[1])) {
 		if err != nil {
 			c.Recorder.Violate("a watch was refused: %v", err)
 			break
 		}
-		t := trails[slices.Index(w.Keys[:], object.Key(e.Key))]
+		i := slices.Index(w.Keys[:], object.Key(e.Key))
+		t := trails[i]
 		wasLive := t.Live()
 		if e.Kind == client.Changed {
 			c.Recorder.Shown(t, object.Value{Version: object.Version(e.Version), JSON: e.Value}, c.Now())
 		} else {
 			t.SetStale(e.Kind == client.Stale)
+			lapsedOn[i] = exit.lapse()
 		}
 		if wasLive && !t.Live() {
 			c.waiting.Add(1)
@@ -223,10 +227,13 @@ func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 			c.waiting.Add(-1)
 		}
 	}
-	for _, t := range trails {
+	for i, t := range trails {
 		t.Left = fmt.Sprint(context.Cause(ctx))
 		if !t.Live() {
 			c.waiting.Add(-1)
+		}
+		if exit.fellSilent(lapsedOn[i]) {
+			t.SetStale(false)
 		}
 	}
 	c.Recorder.Left(trails[:]...)

@@ -28,6 +28,8 @@ type exit struct {
 	end   atomic.Pointer[time.Time] // nil until it is known
 	// streaming is set from a stream's start until the client asks for another, and so has said that it ended.
 	streaming atomic.Bool
+	streams   atomic.Int32 // asked for so far
+	reading   atomic.Bool  // the client waits for bytes
 }
 
 // Why a watcher leaves. A violation names it, since only the first two show what the proxy wrote.
@@ -59,6 +61,21 @@ func (e *exit) leaveIfStreamless() {
 	}
 }
 
+// lapse takes a "stale" of the client's. If that comes after the end and during a wait, it is only the lease that has run out,
+// and lapse returns the number of that stream. Otherwise it returns 0.
+func (e *exit) lapse() (stream int32) {
+	if e.reading.Load() && e.past(time.Now(), 0) {
+		return e.streams.Load()
+	}
+	return 0
+}
+
+// fellSilent reports whether the watcher has left a stream because its proxy wrote nothing in time. A lapse does not excuse that.
+func (e *exit) fellSilent(stream int32) bool {
+	why := context.Cause(e.left)
+	return stream == e.streams.Load() && (errors.Is(why, errGap) || errors.Is(why, errSilence) || errors.Is(why, errUnnoticed))
+}
+
 // overdue reports whether Linger has passed.
 func (e *exit) overdue() bool { return e.past(time.Now(), Linger) }
 
@@ -74,6 +91,7 @@ type exitTransport struct{ http.RoundTripper }
 func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	e := req.Context().Value(exitKey{}).(*exit)
 	e.streaming.Store(false)
+	e.streams.Add(1)
 	e.leaveIfStreamless()
 	// After Linger the client may not give up on a silent stream. It would say stale, and so excuse a silent proxy.
 	ctx, hangUp := context.WithCancel(e.left)
@@ -111,6 +129,8 @@ type exitBody struct {
 
 // Read is called only when the client has passed on all events that it had, so it is the place to hang up.
 func (b *exitBody) Read(p []byte) (int, error) {
+	b.exit.reading.Store(true)
+	defer b.exit.reading.Store(false)
 	for b.passes == 0 {
 		if b.over != nil {
 			b.exit.leave(b.over)
