@@ -137,7 +137,8 @@ func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
 	return answer.Tokens, err
 }
 
-// RevokeToken returns once no proxy that is up accepts the token any more.
+// RevokeToken returns once nothing is served with the token any more. While a shelf is stranded, it takes
+// effect wherever it can, and the outcome is Unknown: see Error.UnreachedShelves.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	return c.do(ctx, &request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name), serial: true}, &Change{})
 }

@@ -293,3 +293,16 @@ func TestAProxyThatIsSilentUntilTheDeadlineIsAvoided(t *testing.T) {
 		cancel()
 	}
 }
+
+// A later attempt would have too little time to learn which shelves are missing.
+func TestARevocationEndsOnceItsUnreachedShelvesAreNamed(t *testing.T) {
+	unconfirmed := func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusGatewayTimeout)
+		_, _ = w.Write([]byte(`{"outcome":"unknown","code":"timed_out","detail":"not confirmed","unreached_shelves":[4,7]}`))
+	}
+	f := newFleet(t, time.Hour, []step{unconfirmed, succeed})
+	e, failed := errors.AsType[*client.Error](f.RevokeToken(t.Context(), "leaked"))
+	if !failed || e.Outcome != client.Unknown || !slices.Equal(e.UnreachedShelves, []uint32{4, 7}) {
+		t.Errorf("got %+v", e)
+	}
+}

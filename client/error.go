@@ -35,6 +35,8 @@ type Error struct {
 	ID string `json:"id,omitempty"`
 	// Versions has, after a rejection, the version of each of the operation's keys.
 	Versions map[string]uint64 `json:"versions,omitempty"`
+	// UnreachedShelves keep a revocation, which is in force elsewhere, from being confirmed. Ask again once they serve.
+	UnreachedShelves []uint32 `json:"unreached_shelves,omitempty"`
 	// RetryAfter, if it is not zero, is how long to wait before trying again. After a 429 it has jitter already.
 	RetryAfter time.Duration `json:"-"`
 

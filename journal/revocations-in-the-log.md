@@ -20,9 +20,11 @@
 
 Requests that need no shelf wait for [a proof](dated-requests.md#the-proof-for-a-request-without-a-date), and have their token judged again. Commands need none, since the atlas's leader judges their token.
 
+On real processes `fletch token revoke` at first named nothing. The client retried the 504 until its deadline, and showed the last attempt, which had no time to learn anything. It now stops at an answer with `unreached_shelves`.
+
 ## The status and the metrics
 A proxy that is cut off can prove nothing. It could refuse its status too, and the promise would have no exception. But that is the proxy which an operator most needs to ask, and its status has no object and no secret.
-So it waits half a second for a proof, and then answers by the atlas that it has. The confirmation of a revocation names the proxies that are silent.
+So it waits half a second for a proof, and then answers by the atlas that it has. The API's confirmation of a revocation names the proxies that are silent.
 
 ## What it costs
 In the simulator, on 5 regions of 3:

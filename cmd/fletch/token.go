@@ -82,8 +82,10 @@ func newTokenList() *cobra.Command {
 
 func newTokenRevoke() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "revoke NAME",
-		Short:   "Revoke a token or a join token on every proxy",
+		Use:   "revoke NAME",
+		Short: "Revoke a token or a join token on every proxy",
+		Long: `Revoke a token or a join token on every proxy. While a shelf is stranded, the token is refused
+all the same, but that cannot be confirmed: the command then fails, and names the shelf.`,
 		Example: "  fletch token revoke storefront",
 		Args:    exactly(1),
 	}

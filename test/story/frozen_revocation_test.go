@@ -179,6 +179,12 @@ func TestARevocationNamesTheShelvesThatItHasNotReached(t *testing.T) {
 				}
 			}
 		}
+		var hasty *node.CommandResult
+		s.Machine("seoul-3").Command(revokeLeaked, 100*time.Millisecond, func(result node.CommandResult) { hasty = &result })
+		s.Await("an attempt with little time", func() bool { return hasty != nil })
+		if !strings.Contains(hasty.Detail, fmt.Sprint("shelf ", shelf)) {
+			t.Errorf("with little time: %s", hasty.Detail)
+		}
 		mustCommand(t, s, atlas.Command{PutIssuer: &atlas.Issuer{Name: "new"}}) // which revokes nothing
 		for _, m := range quorum {
 			m.Resume()

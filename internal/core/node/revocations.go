@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -53,18 +52,27 @@ func (r *revocations) missed() bool { return r.heard > r.env.View.Version }
 
 // unconfirmed ends a revocation that is in force at every proxy whose clock runs, but that some shelves have not logged.
 func unconfirmed(unreached []object.ShelfID) CommandResult {
-	names := make([]string, len(unreached))
-	for i, id := range unreached {
-		names[i] = fmt.Sprint("shelf ", id)
-	}
 	return CommandResult{
 		Status: object.TimedOut, Unreached: unreached,
-		Detail: "the revocation is in force, but is not confirmed, since it has not reached " + strings.Join(names, ", ") +
+		Detail: "the revocation is in force, but is not confirmed, since it has not reached " + nameShelves(unreached) +
 			". Machines that were frozen could still serve the objects there. Do what `fletch status` says, and ask again",
 	}
 }
 
-// allStranded reports whether it is of no use to wait for some shelves.
-func allStranded(ids []object.ShelfID, a *atlas.Atlas) bool {
-	return !slices.ContainsFunc(ids, func(id object.ShelfID) bool { return a.Shelf(id) == nil || !a.Shelf(id).Stranded })
+func nameShelves(ids []object.ShelfID) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = fmt.Sprint("shelf ", id)
+	}
+	return strings.Join(names, ", ")
+}
+
+// strandedIn lists the shelves that it is of no use to wait for. Those that are being recovered are among them.
+func strandedIn(a *atlas.Atlas) (ids []object.ShelfID) {
+	for i := range a.Shelves {
+		if a.Shelves[i].Stranded {
+			ids = append(ids, a.Shelves[i].ID)
+		}
+	}
+	return ids
 }
