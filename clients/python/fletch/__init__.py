@@ -5,7 +5,8 @@ until it has a final answer or its time is up. A write therefore takes effect at
 is a FletchError, which is Refused only if no attempt can still take effect.
 """
 
-from ._client import CallResult, Client, Object, TxnResult, new_id
+from ._client import CallResult, Client, Object, TxnResult
+from ._cluster import new_id
 from ._errors import FletchError, ProcedureError, Refused, Rejected, Unknown
 from ._watch import Event, Watch
 

@@ -64,6 +64,7 @@ class Failure:
     versions: dict[str, int] = field(default_factory=dict)
     retry_after: float = 0
     cause: BaseException | None = None
+    sure_for: str = ""  # the address that a write must have been sent to for its refusal to be true of every copy, or "*" for any
 
     @classmethod
     def of(cls, kind: type[FletchError], cause: BaseException) -> "Failure":
@@ -84,7 +85,7 @@ class Failure:
         if kind is Rejected and problem.get("error"):
             kind = ProcedureError
         seconds = int(retry_after) if retry_after and retry_after.isdecimal() else 0
-        return cls(kind, problem.get("detail", ""), status, problem.get("code"), problem.get("versions", {}), seconds)
+        return cls(kind, problem.get("detail", ""), status, problem.get("code"), problem.get("versions", {}), seconds, sure_for=problem.get("sure_for", ""))
 
     @property
     def permanent(self) -> bool:

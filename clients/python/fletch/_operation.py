@@ -6,7 +6,6 @@ import threading
 import time
 from dataclasses import dataclass, field, replace
 
-from . import _clock
 from ._errors import Failure, FletchError, Refused, Unknown
 from ._proxies import Line, Losses, Proxy, choose
 from ._throttle import TURN_SPREAD, Throttle, names_of
@@ -39,6 +38,7 @@ class Request:
     headers: dict[str, str] = field(default_factory=dict)
     serial: bool = False  # puts off a second attempt while one is under way, since an answer may take seconds
     keys: list[str] = field(default_factory=list)
+    about: tuple[str, str] | None = None  # a field of the answer, and the key or name that it must have
 
     @property
     def reads(self) -> bool:
@@ -63,14 +63,11 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
     if not line.hold(connection.sock):
         connection.close()
         return Failure(Refused, "the operation has ended")
-    headers = {"Authorization": f"Bearer {token}", "Fletch-Timeout": f"{int(wait * 1000)}ms", **request.headers}
+    headers = {"Authorization": f"Bearer {token}", "Fletch-Timeout": f"{int(wait * 1000)}ms", "Fletch-Target": request.path, **request.headers}
     try:
         connection.sock.settimeout(wait + GRACE)
-        sent_ms = _clock.device_ms()
-        connection.request(request.method, proxy.prefix + request.path, request.body, headers)
-        response = connection.getresponse()
+        response = proxy.cluster.send(connection, request.method, proxy.prefix + request.path, request.body, headers, bool(request.keys))
         proxy.heard_at = time.monotonic()
-        _clock.cluster.learn(response, sent_ms)
         body = response.read()
     except NETWORK_ERRORS as cause:
         line.release()
@@ -80,7 +77,22 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
         proxy.keep(connection)
     else:
         connection.close()
-    return body if response.status == 200 else Failure.parse(response.status, body, response.getheader("Retry-After"))
+    if response.status == 200:
+        return body
+    failure = Failure.parse(response.status, body, response.getheader("Retry-After"))
+    if failure.kind is Refused and not request.reads and not _refuses_every_copy(proxy, request, failure):
+        return replace(failure, kind=Unknown, detail=failure.detail + "; a server on the way may have sent another copy, which may have taken effect")
+    return failure
+
+
+def _refuses_every_copy(proxy: Proxy, request: Request, failure: Failure) -> bool:
+    """Whether a write's refusal is true even if a balancer has sent it more than once.
+
+    A proxy says which address the client must have dialled for that. One of the first release does not, and is believed only about the request's form.
+    """
+    if failure.sure_for:
+        return failure.sure_for.lower() in ("*", proxy.address)
+    return failure.status in (405, 413, 422) or failure.status == 400 and not request.serial  # a command also gets 400 for the state of the cluster
 
 
 class Operation:

@@ -7,6 +7,8 @@ import threading
 import time
 from urllib.parse import urlsplit
 
+from ._cluster import Cluster
+
 AVOID_FOR = 5.0  # how long a proxy that failed or fell silent comes last
 CONNECT_TIMEOUT = 5.0
 IDLE_FOR = 30.0  # how long an idle connection may be used again. A firewall may forget it, and each would then cost an attempt
@@ -16,7 +18,7 @@ MAX_IDLE = 256  # connections to one proxy
 class Proxy:
     """One proxy, and the idle connections to it."""
 
-    def __init__(self, url: str, tls: ssl.SSLContext | None):
+    def __init__(self, url: str, tls: ssl.SSLContext | None, cluster: Cluster):
         self._url = urlsplit(url)
         if self._url.scheme not in ("http", "https") or not self._url.hostname:
             raise ValueError(f"{url!r} is not a URL like https://proxy.example.com:7101")
@@ -24,6 +26,8 @@ class Proxy:
         self._port = self._url.port or (443 if self._tls else 80)
         self._lock = threading.Lock()
         self._idle: list[tuple[http.client.HTTPConnection, float]] = []  # each with the time when it was kept
+        self.cluster = cluster
+        self.address = self._url.netloc.rpartition("@")[2].lower().removesuffix(":443" if self._tls else ":80")  # as Host has it
         self.prefix = self._url.path.rstrip("/")
         self.failed_at = -math.inf
         self.heard_at = -math.inf  # when an answer last began to arrive

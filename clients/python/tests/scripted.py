@@ -23,7 +23,7 @@ def answer(status, body, **headers):
 
 
 def problem(status, outcome, code, retry_after=0, **more):
-    return answer(status, {"outcome": outcome, "code": code, "detail": code, **more}, Retry_After=retry_after)
+    return answer(status, {"outcome": outcome, "code": code, "detail": code, "sure_for": "*", **more}, Retry_After=retry_after)
 
 
 stored = answer(200, {"key": "k", "version": 7, "value": 1})

@@ -41,7 +41,7 @@ class Retries(Case):
         forgotten = set()
         proxy = self.proxy(lambda request: silence(request) if request.client_address in forgotten else stored(request))
         client = self.client(proxy, timeout=10)
-        kept = client._proxies[0]
+        kept = client._local.get().proxies[0]
         connections = [kept.connect(30) for _ in range(20)]
         forgotten.update(connection.sock.getsockname() for connection in connections)
         for connection in connections:
@@ -50,7 +50,7 @@ class Retries(Case):
 
     @mock.patch("fletch._proxies.IDLE_FOR", 0.05)
     def test_a_connection_that_was_long_idle_is_not_used(self):
-        kept = self.client(self.proxy(stored))._proxies[0]
+        kept = self.client(self.proxy(stored))._local.get().proxies[0]
         old = kept.connect(30)
         kept.keep(old)
         time.sleep(0.1)

@@ -11,7 +11,7 @@ export function now(): number {
   return Date.now() + offsetMs;
 }
 
-/** Makes an operation ID, for a caller that stores it first so as to survive its own crash. */
+/** Makes an operation ID without an epoch, which objects that have been recovered after a loss answer with 410. Prefer a client's `newId`. */
 export function newId(): string {
   return v7({ msecs: now() });
 }

@@ -15,6 +15,8 @@ export interface Problem {
   versions?: Record<string, number>;
   faulty?: boolean;
   retryAfterMs?: number;
+  /** The address that a write must have been sent to for its refusal to be true of every copy, or "*" for any. */
+  sureFor?: string;
   cause?: unknown;
 }
 

@@ -1,9 +1,12 @@
+import type { Cluster } from "./cluster.js";
+
 /** How long a proxy that failed or fell silent comes last. */
 const avoidForMs = 5_000;
 
 /** A proxy as all operations of a client know it, so that only the first pays for finding it dead. */
 export interface Proxy {
   readonly url: string;
+  readonly cluster: Cluster;
   failedAt: number;
   /** When an answer last began to arrive. */
   heardAt: number;

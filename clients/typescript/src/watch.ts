@@ -1,5 +1,4 @@
 import { parseProblem } from "./attempt.js";
-import { fetchAndSetClock } from "./clock.js";
 import { FletchError, type Problem } from "./error.js";
 import { Lease, silenceMs } from "./lease.js";
 import { backoff, permanent } from "./operation.js";
@@ -73,7 +72,7 @@ export class Watch<T> {
       const opened = performance.now();
       const { proxy, returning } = this.#choose(opened);
       this.#heardAt = -Infinity;
-      const { problem } = yield* this.#connect(proxy.url, signal);
+      const { problem } = yield* this.#connect(proxy, signal);
       if (signal?.aborted) return;
       const now = performance.now();
       const live = this.#liveKeys();
@@ -114,20 +113,20 @@ export class Watch<T> {
   }
 
   /** Follows a stream, and another if the proxy refuses the token and there is a newer one. */
-  async *#connect(base: string, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
+  async *#connect(proxy: Proxy, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
     try {
       const token = await this.#tokens.get(signal);
-      const end = yield* this.#follow(base, token, signal);
+      const end = yield* this.#follow(proxy, token, signal);
       if (end.problem.status !== 401) return end;
       const fresh = await this.#tokens.get(signal, token);
-      return fresh === token ? end : yield* this.#follow(base, fresh, signal);
+      return fresh === token ? end : yield* this.#follow(proxy, fresh, signal);
     } catch (cause) {
       return { problem: noToken(cause) };
     }
   }
 
   /** Reads one stream to its end, which is always a failure. */
-  async *#follow(base: string, token: string, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
+  async *#follow(proxy: Proxy, token: string, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
     const headers = { Authorization: `Bearer ${token}` };
     const controller = new AbortController();
     const abort = () => controller.abort();
@@ -139,7 +138,7 @@ export class Watch<T> {
     signal?.addEventListener("abort", abort);
     if (signal?.aborted) abort();
     try {
-      const response = await timed(fetchAndSetClock(base + watchPath([...this.#keys.keys()]), { headers, redirect: "manual", signal: controller.signal }));
+      const response = await timed(proxy.cluster.fetch(proxy.url + watchPath([...this.#keys.keys()]), { headers, redirect: "manual", signal: controller.signal }));
       if (response.status !== 200 || !response.body) {
         return { problem: parseProblem(response, await timed(response.text())) };
       }

@@ -11,7 +11,7 @@ import { Buyer, Client, FletchError, type Outcome } from "../src/index.js";
 type Step = (response: ServerResponse) => void;
 
 const fail = (status: number, outcome: Outcome, code: string): Step => (response) =>
-  response.writeHead(status, status === 429 ? { "Retry-After": "1" } : {}).end(JSON.stringify({ outcome, code, detail: "no" }));
+  response.writeHead(status, status === 429 ? { "Retry-After": "1" } : {}).end(JSON.stringify({ outcome, code, detail: "no", sure_for: response.req.headers.host }));
 const succeed: Step = (response) => response.end('{"version":7}');
 const hangUp: Step = (response) => response.destroy();
 const staySilent: Step = () => {};
@@ -108,7 +108,7 @@ test("overload holds back every proxy", async (t) => {
 });
 
 // A test that waited for this turn would hang.
-const farTurn: Step = (response) => response.writeHead(429, { "Retry-After": "7200" }).end('{"outcome":"refused","code":"overloaded"}');
+const farTurn: Step = (response) => response.writeHead(429, { "Retry-After": "7200" }).end('{"outcome":"refused","sure_for":"*","code":"overloaded"}');
 
 test("a turn beyond the deadline ends the call at once, and a doubt stays", async (t) => {
   for (const [first, outcome] of [[unavailable, "refused"], [timeOut, "unknown"]] as const) {

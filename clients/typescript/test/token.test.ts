@@ -12,7 +12,7 @@ async function clientWith(t: TestContext, token: string | TokenSource) {
   const server = createServer((request, response) => {
     seen.push({ token: request.headers.authorization, id: request.headers["idempotency-key"] });
     if (request.headers.authorization === "Bearer good") response.end('{"version":7}');
-    else response.writeHead(401).end('{"outcome":"refused","code":"unauthorized","detail":"expired"}');
+    else response.writeHead(401).end('{"outcome":"refused","sure_for":"*","code":"unauthorized","detail":"expired"}');
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   t.after(() => server.close().closeAllConnections());

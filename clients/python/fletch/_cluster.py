@@ -1,0 +1,59 @@
+import http.client
+import math
+import os
+import time
+import uuid
+
+from . import _clock
+
+RECKON_FOR = 600.0  # how long a told time is counted from. An attempt without a date waits for fresh proof
+
+
+def new_id() -> str:
+    """Makes an operation ID without an epoch, which objects that have been recovered after a loss answer with 410. Prefer Client.new_id."""
+    id = bytearray(_clock.cluster.now_ms().to_bytes(6, "big") + os.urandom(10))
+    id[6] = id[6] & 0x0F | 0x70
+    id[8] = id[8] & 0x3F | 0x80
+    return str(uuid.UUID(bytes=bytes(id)))
+
+
+class Moment:
+    """A moment on both clocks, since the monotonic one may stop while the machine sleeps, and the other may be set back."""
+
+    def __init__(self) -> None:
+        self._wall = time.time()
+        self._monotonic = time.monotonic()
+
+    @property
+    def elapsed(self) -> float:
+        return max(time.time() - self._wall, time.monotonic() - self._monotonic)
+
+
+class Cluster:
+    """What a client has heard from its cluster, through any proxy. It has no lock, and so outlasts a fork."""
+
+    def __init__(self) -> None:
+        self._epoch = "0"  # the last that was heard, and not the highest, since a cluster may be replaced by one with a lower
+        # The time in the last operation's success, and when that was sent. Counting from then errs late, which only costs time.
+        self._told: tuple[int, Moment] | None = None
+
+    def new_id(self) -> str:
+        return new_id() if self._epoch == "0" else f"{new_id()}.{self._epoch}"
+
+    def send(
+        self, connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str], operation: bool = False,
+    ) -> http.client.HTTPResponse:
+        """Sends one attempt. It has its date in Fletch-Sent, by which a proxy that was frozen can tell that its clock is behind.
+
+        Only an operation's success tells the time for that, since such a proxy puts an old time on other answers.
+        """
+        if (told := self._told) and (elapsed := told[1].elapsed) < RECKON_FOR:
+            headers = {**headers, "Fletch-Sent": str(told[0] + math.ceil(elapsed * 1000))}
+        sent, sent_ms = Moment(), _clock.device_ms()
+        connection.request(method, path, body, headers)
+        response = connection.getresponse()
+        _clock.cluster.learn(response, sent_ms)
+        self._epoch = response.getheader("Fletch-Epoch") or self._epoch
+        if operation and response.status == 200 and (time_ms := response.getheader("Fletch-Time", "")).isdecimal():
+            self._told = int(time_ms), sent
+        return response

@@ -1,0 +1,49 @@
+import { fetchAndSetClock, newId } from "./clock.js";
+
+/** Anything but Node is taken for a browser, which sends a request again if its connection breaks, and asks before it sends a header. */
+export const inBrowser = "document" in globalThis || !(globalThis as { process?: { versions?: { node?: string } } }).process?.versions?.node;
+
+/** How long a told time is counted from. An attempt without a date waits for fresh proof. */
+const reckonForMs = 600_000;
+
+/** A moment on both clocks, since the monotonic one may stop while the device sleeps, and the other may be set back. */
+export class Moment {
+  readonly #wall = Date.now();
+  readonly #monotonic = performance.now();
+
+  get elapsedMs(): number {
+    return Math.max(Date.now() - this.#wall, performance.now() - this.#monotonic);
+  }
+}
+
+/** What a client has heard from its cluster, through any proxy. */
+export class Cluster {
+  /** The last that was heard, and not the highest, since a cluster may be replaced by one with a lower. It may not fit in a number. */
+  #epoch?: string;
+  /** The time in the last operation's success, and when that was sent. Counting from then errs late, which only costs time. */
+  #told?: { ms: number; sent: Moment };
+
+  newId(): string {
+    return this.#epoch === undefined || this.#epoch === "0" ? newId() : `${newId()}.${this.#epoch}`;
+  }
+
+  /**
+   * Sends one attempt. It has its date in Fletch-Sent, by which a proxy that was frozen can tell that its clock is behind.
+   * Only an operation's success tells the time for that, since such a proxy puts an old time on other answers.
+   */
+  async fetch(url: string, init: RequestInit, about: { target?: string; operation?: boolean } = {}): Promise<Response> {
+    const headers = new Headers(init.headers);
+    // A proxy of the first release does not allow a page these headers. None is left once an epoch is told.
+    if (!inBrowser || this.#epoch !== undefined) {
+      const elapsedMs = this.#told?.sent.elapsedMs ?? Infinity;
+      if (this.#told && elapsedMs < reckonForMs) headers.set("Fletch-Sent", String(Math.ceil(this.#told.ms + elapsedMs)));
+      if (about.target) headers.set("Fletch-Target", about.target);
+    }
+    const sent = new Moment();
+    const response = await fetchAndSetClock(url, { ...init, headers });
+    this.#epoch = response.headers.get("Fletch-Epoch") ?? this.#epoch;
+    const ms = Number(response.headers.get("Fletch-Time"));
+    if (about.operation && response.status === 200 && Number.isSafeInteger(ms) && ms > 0) this.#told = { ms, sent };
+    return response;
+  }
+}

@@ -1,0 +1,21 @@
+/**
+ * A server in between may clean a path: merge its slashes, resolve its dots, undo its escapes. So may fetch. That must
+ * never turn one key or name into another. So keys go in the query, and a name that could be cleaned is not sent.
+ */
+import { FletchError } from "./error.js";
+
+export function keyPath(kind: "objects" | "where", key: string): string {
+  return `/v1/${kind}/?${new URLSearchParams({ key })}`;
+}
+
+export function namePath(kind: "call" | "procedures" | "endpoints" | "follow-ups", name: string): string {
+  if (/^\.*$|[/\\%;?#\s\p{Cc}]/u.test(name)) {
+    const detail = `the name ${JSON.stringify(name)} is empty or only dots, or has a blank or one of / \\ % ; ? #`;
+    throw new FletchError({ outcome: "refused", code: "invalid", detail });
+  }
+  return `/v1/${kind}/${encodeURIComponent(name)}`;
+}
+
+export function wrongAnswer(about: unknown): string {
+  return `the answer is about ${JSON.stringify(about)}, which was not asked for: a server on the way has changed the request`;
+}
