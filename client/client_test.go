@@ -19,7 +19,9 @@ import (
 // A step is what a scripted proxy does with one request.
 type step func(http.ResponseWriter, *http.Request)
 
-func succeed(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"version":7}`) }
+func succeed(w http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(w, `{"version":7,"versions":{}}`)
+}
 
 func fail(status int, outcome client.Outcome, code string) step {
 	return func(w http.ResponseWriter, r *http.Request) {

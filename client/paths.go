@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"regexp"
@@ -28,12 +29,20 @@ func checkPath(target string) *Error {
 	return &Error{Outcome: Refused, Code: "invalid", Detail: fmt.Sprintf("%s has a name that is empty or only dots, or has a blank or one of / \\ %% ; ? #", path)}
 }
 
-// checkAnswer makes sure that an answer which names an object or a module names the one of the request.
+// checkAnswer makes sure that an operation's answer is one of Fletch's, and that an answer
+// which names an object or a module names the one of the request.
 func checkAnswer(r *request, answer any) error {
 	var named, asked string
 	switch answer := answer.(type) {
 	case *Object:
+		if answer.Key == "" && answer.Version == 0 {
+			return errForeign
+		}
 		named, asked = answer.Key, r.keys[0]
+	case *TxnResult:
+		return needVersions(answer.Versions)
+	case *CallResult:
+		return needVersions(answer.Versions)
 	case *Module:
 		named, asked = answer.Name, moduleIn(r.path)
 	case *ModuleInfo:
@@ -41,6 +50,15 @@ func checkAnswer(r *request, answer any) error {
 	}
 	if named != "" && named != asked {
 		return wrongAnswer(named)
+	}
+	return nil
+}
+
+var errForeign = errors.New("it is not what Fletch answers to this request")
+
+func needVersions(versions map[string]uint64) error {
+	if versions == nil {
+		return errForeign
 	}
 	return nil
 }

@@ -71,6 +71,9 @@ These three were written after the fact.
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
 | [epochs](epochs.md) | how an operation ID tells on which side of a recovery it was made |
+| [resent writes](bug-350-resent-write-called-refused.md) | when a refusal is true of every copy of a request |
+| [cleaned paths](bug-351-cleaned-path-used-another-key.md) | why keys go in the query, and a request repeats its target |
+| [respelt retries](bug-353-respelt-retry.md) | how a receipt knows a retry in any spelling of its JSON |
 | [dated-requests](dated-requests.md) | how a client's clock exposes a majority that was frozen through its recovery, and the proof for clients that send none |
 | [revocations-in-the-log](revocations-in-the-log.md) | why every shelf logs a revocation before it is confirmed |
 | [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |

@@ -143,3 +143,19 @@ func TestACommandThatCannotPrintDoesNotExitAsIfRefused(t *testing.T) {
 		t.Errorf("a refusal exits with %d, a write with %d, and a write whose output is a full disk with %d", refused, printed, unprinted)
 	}
 }
+
+func TestARetryThatIsSpeltAnewGetsTheFirstOutcome(t *testing.T) {
+	t.Parallel()
+	c := startSmall(t, 3, 1)
+	check(t, c.Deploy(within(t), "till", "def buy(objects, args):\n    objects[0].value = (objects[0].value or 0) + args['seats']\n    return objects[0].value\n"))
+	buy := "call till.buy -w sold --json --id " + client.NewID() + " --args "
+	first := c.terminal("osaka-1", c.Token).types(buy+`{"seats":2,"n":"Zo\u00eb"}`, 0, `"result":2`)
+	elsewhere := c.terminal("seoul-1", c.Token)
+	for _, args := range []string{`{"seats":2,"n":"Zo\u00eb"}`, `{"seats":2,"n":"Zoë"}`, `{"n":"Zoë","seats":2}`, `{"n":"\u005aoë","seats":2.0}`} {
+		elsewhere.types(buy+args, 0, first)
+	}
+	elsewhere.types(buy+`{"seats":3,"n":"Zoë"}`, 1, "has already run")
+	elsewhere.types("procedures remove till", 0, "")
+	elsewhere.types(buy+`{"seats":2e0,"n":"Zoë"}`, 0, first)
+	expect(t, c.at("tokyo-1"), "sold", "2")
+}

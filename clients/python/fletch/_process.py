@@ -29,13 +29,15 @@ def identity() -> tuple[int, int]:
 class PerProcess(Generic[T]):
     """A value that each process makes for itself. It takes no lock, so two threads of a new child may each make one."""
 
-    def __init__(self, make: Callable[[], T]):
+    def __init__(self, make: Callable[[], T], disown: Callable[[T], None]):
         self._make = make
+        self._disown = disown  # gets the parent's value
         self._held = identity(), make()
 
     def get(self) -> T:
         owner, value = self._held
         if owner != identity():
+            self._disown(value)
             value = self._make()
             self._held = identity(), value
         return value

@@ -72,6 +72,11 @@ class Proxy:
         while idle := self._take_idle():
             idle[0].close()
 
+    def disown(self) -> None:
+        """Closes a child's copies of its parent's idle connections, which stay open for the parent. The lock may be held for good."""
+        for connection, _ in self._idle:
+            connection.close()
+
 
 def _readable(sock: socket.socket) -> bool:
     with selectors.DefaultSelector() as selector:

@@ -25,7 +25,7 @@ test("a repeated purchase that took effect is never called rejected", async (t) 
     const detail = receipts.get(id);
     if (repeating) await sleep(700); // the link has come back slow
     if (detail !== "bought") response.writeHead(409).end(JSON.stringify({ outcome: "rejected", code: "rejected", detail }));
-    else if (repeating) response.end('{"result":7}');
+    else if (repeating) response.end('{"versions":{},"result":7}');
     else response.destroy();
   });
   const buyer = new Buyer(new Client({ urls, token: "t" }), "cart/7@sydney");
@@ -61,7 +61,7 @@ test("a write with an empty ID has one ID in all its attempts, or is not sent", 
   const ids: unknown[] = [];
   const urls = await serve(t, (request, response) => {
     if (ids.push(request.headers["idempotency-key"]) === 1) response.destroy();
-    else response.end('{"result":7}');
+    else response.end('{"versions":{},"result":7}');
   });
   await new Client({ urls, token: "t" }).call("shop.checkout", { write: ["cart/7"] }, { id: "" }).catch(() => {});
   assert.ok(ids.every((id) => id && id === ids[0]), `the attempts had the IDs ${JSON.stringify(ids)}`);

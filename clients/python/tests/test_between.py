@@ -1,0 +1,76 @@
+"""What a server between the client and a proxy may do, and what the client tells the proxy."""
+
+import itertools
+import time
+from unittest import mock
+
+from fletch import FletchError, Refused, Unknown, new_id
+from fletch._clock import Clock
+
+from .scripted import Case, answer, problem, stored
+
+
+class Between(Case):
+    def test_a_refusal_is_believed_only_if_it_is_true_of_every_copy(self):
+        cases = [
+            (403, "HOST", Refused), (403, "*", Refused), (403, "osaka-2:7100", Unknown), (400, "osaka-2:7100", Unknown),
+            (400, "", Refused), (422, "", Refused), (401, "", Unknown), (403, "", Unknown),  # as the first release answers
+        ]
+        for status, sure_for, kind in cases:
+            def refuse(request):
+                problem(status, "refused", "no", sure_for=sure_for.replace("HOST", request.headers["Host"]))(request)
+
+            with self.subTest(status=status, sure_for=sure_for):
+                client = self.client(self.proxy(refuse))
+                self.assertRaises(kind, client.put, "k", 1)
+                self.assertRaises(Refused, client.get, "k")
+
+    def test_a_token_is_renewed_after_a_refusal_in_doubt_which_stays_in_doubt(self):
+        in_doubt, tokens = problem(401, "unknown", "unauthorized"), map(str, itertools.count())
+        self.assertEqual(self.client(self.proxy(in_doubt, stored), token=tokens.__next__).put("k", 1), 7)
+        self.assertRaises(Unknown, self.client(self.proxy(in_doubt, problem(403, "refused", "forbidden")), token=tokens.__next__).put, "k", 1)
+
+    def test_a_name_that_could_be_cleaned_is_not_sent(self):
+        proxy = self.proxy(stored)
+        client = self.client(proxy)
+        for name in "", "..", "../tokens/admin", "a\\b", "a%2Fb", "a;b", "a ":
+            self.assertRaises(Refused, client.call, name, write=["k"])
+            self.assertRaises(Refused, client.remove_module, name)
+        self.assertEqual(proxy.requests, [])
+
+    def test_an_answer_about_something_else_is_an_error(self):
+        for body in {"key": "other", "version": 7}, {"status": "maintenance"}, "ok":
+            client = self.client(self.proxy(answer(200, body)))
+            self.assertRaises(Unknown, client.put, "k", 1)
+            self.assertRaises(Unknown, client.delete, "k")
+            self.assertRaises(Refused, client.get, "k")
+        client = self.client(self.proxy(answer(200, {"module": "other", "version": 7, "keys": ["other"], "next": ""})))
+        self.assertRaises(Unknown, client.deploy, "m", "")
+        self.assertRaises(Refused, list, client.keys("k"))
+
+    @mock.patch("fletch._clock.cluster", Clock())  # which all clients of a process share
+    def test_attempts_are_dated_from_the_last_operation_that_succeeded(self):
+        told = int(time.time() * 1000) + 5000
+        old = {"Fletch_Time": told - 5000}
+        proxy = self.proxy(answer(200, {"key": "k", "version": 7}, Fletch_Time=told), answer(200, {}, **old), answer(503, {}, **old), stored)
+        client = self.client(proxy)
+        client.get("k")
+        client.caller()
+        client.put("k", 1)
+        first, *later = [headers["Fletch-Sent"] for _, headers in proxy.requests]
+        self.assertIsNone(first)
+        self.assertTrue(told <= int(later[0]) <= int(later[1]) < int(later[2]), (told, later))
+
+    def test_ids_have_the_epoch_and_only_a_fresh_one_of_the_clients_own_is_renewed(self):
+        epoch = "18446744073709551615"
+        old_epoch = answer(410, {"outcome": "unknown", "code": "old_epoch"}, Fletch_Epoch=epoch)
+        proxy = self.proxy(old_epoch, stored)
+        client = self.client(proxy)
+        client.put("k", 1)
+        client.put("k", 1, id=client.new_id())
+        self.assertEqual([headers["Idempotency-Key"][36:] for _, headers in proxy.requests], ["", f".{epoch}", f".{epoch}"])
+
+        self.assertRaises(Unknown, self.client(self.proxy(old_epoch, stored)).put, "k", 1, id=new_id())
+        with mock.patch("fletch._client.RENEW_WITHIN", 0), self.assertRaises(FletchError) as caught:
+            self.client(self.proxy(old_epoch, stored)).put("k", 1)
+        self.assertEqual(caught.exception.code, "old_epoch")
