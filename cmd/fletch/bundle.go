@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/offline"
 )
 
@@ -21,9 +22,13 @@ itself. Use it to deploy through a client or the API, or to compare with what is
 		ValidArgsFunction: completeSources,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			source, err := offline.ReadSource(args[0])
-			if err == nil {
-				_, err = cmd.OutOrStdout().Write(source)
+			if err != nil {
+				return err
 			}
+			if _, err := procedure.Compile(moduleName(args[0]), string(source)); err != nil {
+				return err
+			}
+			_, err = cmd.OutOrStdout().Write(source)
 			return err
 		},
 	}

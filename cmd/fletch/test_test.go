@@ -205,6 +205,8 @@ func TestLoadedFilesKeepTheirPathsAndLines(t *testing.T) {
 	expectLine(t, "try shop/shop.star price -r k -a [20,6]", 0, "lib/money.star:2: 007\n3\n")
 	expectLine(t, "test", 1, "shop/shop_test.star:5: in test_x", "shop/shop.star:4: in price", "    lib/money.star:3: in fee\n        return round(sum(cents) / 10)")
 	expectLine(t, "bundle shop/shop.star", 0, "-- shop.star --\nload(", "\n-- ../lib/money.star --\ndef fee")
+	inFolder(t, "bad.star", "load('a.star', 'x')\ndef f(:")
+	expectLine(t, "bundle bad.star", 1, "bad.star:2:8")
 	saved.Each(t, "saved.star", "NAME = 'Zoë'\n", func(t *testing.T, path string) {
 		t.Chdir(filepath.Dir(path))
 		if err := os.WriteFile("m.star", []byte("load('saved.star', 'NAME')\ndef f(objects, args): return NAME\n"), 0o600); err != nil {

@@ -67,15 +67,16 @@ func split(name, source string) (files []file, err error) {
 // Bundle returns the source that is deployed for a file: the file itself, unless it loads others. Read
 // is given their paths from its folder, with slashes.
 func Bundle(name, text string, read func(path string) ([]byte, error)) (string, error) {
-	if IsBundle(text) {
+	// Whoever compiles a file that does not parse will say why. A bundle is such a file too.
+	if tree, err := Dialect.Parse(name, text, 0); err != nil || len(loadsOf(tree)) == 0 {
 		return text, nil
 	}
 	trees, err := parseAll(file{name, text}, func(name string) (string, error) {
 		text, err := read(name)
 		return string(text), err
 	})
-	if len(trees) == 1 || err != nil {
-		return text, err
+	if err != nil {
+		return "", err
 	}
 	var bundle strings.Builder
 	for _, tree := range slices.Backward(trees) {

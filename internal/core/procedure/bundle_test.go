@@ -56,6 +56,12 @@ func TestAFileThatLoadsNothingIsItsOwnSource(t *testing.T) {
 	}
 }
 
+func TestAFileThatDoesNotParseIsLeftForTheClusterToRefuse(t *testing.T) {
+	if source, err := bundleOf("m.star", "def f(:"); source != "def f(:" || err != nil {
+		t.Errorf("%q, %v", source, err)
+	}
+}
+
 func TestWhatCannotBeLoaded(t *testing.T) {
 	const spin = "def _spin():\n    for _ in range(100000): pass\nx = _spin()\n"
 	functions := func(name string) (text string) {
