@@ -82,7 +82,7 @@ func (c *Client) Recover(ctx context.Context, shelf uint32, assumeStopped bool) 
 // RecoverSince is Recover for a decision that was made earlier, when AtlasVersion returned since.
 // It is refused if the shelf may have served after that.
 func (c *Client) RecoverSince(ctx context.Context, shelf uint32, assumeStopped bool, since uint64) (Change, error) {
-	return c.change(ctx, fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t&since=%d", shelf, assumeStopped, since))
+	return c.change(ctx, recoverPath(shelf, assumeStopped, since))
 }
 
 // AtlasVersion is the newest version of the atlas, as its leader confirms it.

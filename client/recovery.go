@@ -11,8 +11,11 @@ import (
 type Recovery struct {
 	Shelves []LostShelf `json:"shelves"`
 	// Successor is the new shelf that gets their objects; 0 until there is one.
+	// It also numbers the plan, and may change until the recovery is Done.
 	Successor uint32 `json:"successor"`
 	Done      bool   `json:"done"`
+	// AwaitsApproval says that the rest is a plan, which takes effect only after ApproveRecovery.
+	AwaitsApproval bool `json:"awaits_approval,omitempty"`
 	// AwaitedShelves and AwaitedProxies have kept the successor waiting for some seconds.
 	AwaitedShelves []uint32 `json:"awaited_shelves"`
 	AwaitedProxies []string `json:"awaited_proxies"`
@@ -29,10 +32,10 @@ type Recovery struct {
 	// Buckets counts the name buckets that were rebuilt. A name that one of them
 	// created unknown to every survivor is lost, and in no list.
 	Buckets int `json:"rebuilt_buckets"`
-	// Incomplete is set if a successor was lost before it had reported. The lists may then have names
-	// that lost nothing, and lack names that are absent and of which no record is left.
+	// Incomplete is set if the atlas was recovered meanwhile, and may have forgotten that it had
+	// published a plan. What that plan revived, and has moved or been deleted since, is in no list.
 	Incomplete bool `json:"incomplete,omitempty"`
-	// Horizon is the time up to which operation IDs can no longer run on any of these.
+	// Horizon is the time up to which operation IDs can no longer run on any of these. Nor can those of earlier epochs.
 	Horizon time.Time `json:"receipt_horizon,omitzero"`
 }
 
@@ -60,4 +63,20 @@ func (c *Client) Recovery(ctx context.Context, shelf uint32) (Recovery, error) {
 	var recovery Recovery
 	err := c.get(ctx, fmt.Sprintf("/v1/shelves/%d/recovery", shelf), &recovery)
 	return recovery, err
+}
+
+// PlanRecovery is RecoverSince, but the recovery publishes nothing until its plan is approved.
+// The shelf is given up at once, all the same.
+func (c *Client) PlanRecovery(ctx context.Context, shelf uint32, assumeStopped bool, since uint64) (Change, error) {
+	return c.change(ctx, recoverPath(shelf, assumeStopped, since)+"&review=true")
+}
+
+// ApproveRecovery lets a plan be published. Its number is the Successor of a Recovery that AwaitsApproval.
+// It is refused if a newer plan has replaced that one.
+func (c *Client) ApproveRecovery(ctx context.Context, plan uint32) (Change, error) {
+	return c.change(ctx, fmt.Sprintf("/v1/recoveries/%d/approve", plan))
+}
+
+func recoverPath(shelf uint32, assumeStopped bool, since uint64) string {
+	return fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&assume_stopped=%t&since=%d", shelf, assumeStopped, since)
 }

@@ -70,6 +70,7 @@ These three were written after the fact.
 | [outages](outages.md) | how every proxy learns within a second that a shelf cannot serve, and which attempts then end |
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
+| [rebuilding-recovery](rebuilding-recovery.md) | one fence, fixed inputs, a pure plan, and one commit that publishes it |
 | [epochs](epochs.md) | how an operation ID tells on which side of a recovery it was made |
 | [resent writes](bug-350-resent-write-called-refused.md) | when a refusal is true of every copy of a request |
 | [cleaned paths](bug-351-cleaned-path-used-another-key.md) | why keys go in the query, and a request repeats its target |

@@ -1,6 +1,6 @@
 # Bug 224: one clock that steps ahead stops the calls of a shelf with a bare quorum
 
-Known issue: If a shelf hears a bare quorum, one of whose wall clocks is over 2 s ahead, and the proxies that answer with right clocks are at most half of the cluster's, or all in the holder's region (as with three or six proxies in three regions, of which one is down), procedures that use the time wait until another voter answers or the clock is put back. If it is the holder's clock, so may follow-ups, the expiry of receipts and a recovery. `fletch status` names the shelf. Reads and other writes go on, and no answer is wrong.
+Known issue: If a shelf hears a bare quorum, one of whose wall clocks is over 2 s ahead, and the proxies that answer with right clocks are at most half of the cluster's, or all in the holder's region (as with three or six proxies in three regions, of which one is down), procedures that use the time wait until another voter answers or the clock is put back. If it is the holder's clock, so may follow-ups and the expiry of receipts. `fletch status` names the shelf. Reads and other writes go on, and no answer is wrong.
 
 State: open
 

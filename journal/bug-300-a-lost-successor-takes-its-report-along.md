@@ -13,3 +13,5 @@ Found by: a tester of the core
 **Test.** `TestWhatALostSuccessorRevivedIsReported`, `TestAnAbsenceThatALostSuccessorLeftIsALoss`.
 
 **Cost.** Such a report may list names that lost nothing. By the code, an object that only a survivor has which came too late for the first successor is now `lost`, where it might have been revived: it looks like one that was deleted since. Inventories have two more lists, so the layout is 4.
+
+**Since then.** The [rebuilt recovery](rebuilding-recovery.md) serves nothing before its report is in the atlas, and that fix is gone. The tests are now `TestASuccessorThatIsLostWithItsWholePlanLeavesNoTrace` and `TestWhatASuccessorInDoubtHasLeft`.

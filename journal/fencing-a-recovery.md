@@ -25,6 +25,8 @@ change has kept. With none of those up there is no fence, and the command demand
 answers, or a restart with yesterday's atlas would undo it.
 
 ## IDs dated ahead
+(An [epoch](epochs.md) has since replaced this wait.)
+
 The lost shelf may have run an ID dated up to a minute ahead, and a retry of it looks like a fresh operation. recovery.md rejected shutting those out,
 because fresh operations would get 410. It chose convenience over P3, and a seed then ran an operation twice. We looked for a way to know the highest ID that
 ran. The survivors may lag, origins may be dead, and a mark in the atlas would always be raised by some browser's clock. So the minute is shut out. Reads

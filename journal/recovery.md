@@ -1,5 +1,7 @@
 # Recovering a shelf whose majority is gone
 
+This is the first design. [rebuilding-recovery.md](rebuilding-recovery.md) has the one that replaced it.
+
 **The problem.** When 10% of 400 proxies vanish, 3.2 shelves are stranded on average (replica-placement.md). If their voters
 never return, a survivor's log is all there is, and it may be stale. Its objects may have moved on, and its buckets too, so
 reviving it as it stands makes second copies. The rest of the cluster should work on meanwhile.

@@ -38,6 +38,15 @@ type Client struct {
 	token string
 	http  *http.Client
 	began time.Time
+	epoch atomic.Pointer[string] // of the last answer
+}
+
+// WithEpoch makes an operation ID of a UUID, as docs/recovery.md says.
+func (c *Client) WithEpoch(uuid string) string {
+	if epoch := c.epoch.Load(); epoch != nil && *epoch != "0" {
+		return uuid + "." + *epoch
+	}
+	return uuid
 }
 
 // NewClient starts the run's clock.
@@ -45,7 +54,7 @@ func NewClient(token string, trust *tls.Config) *Client {
 	// A dial outlives its request. Without limits of their own, those to a destroyed machine use up the open files.
 	dialer := &net.Dialer{Timeout: clientTimeout}
 	transport := &http.Transport{DialContext: dialer.DialContext, TLSHandshakeTimeout: clientTimeout, TLSClientConfig: trust, MaxIdleConnsPerHost: 256}
-	return &Client{token, &http.Client{Transport: transport, Timeout: clientTimeout}, time.Now()}
+	return &Client{token: token, http: &http.Client{Transport: transport, Timeout: clientTimeout}, began: time.Now()}
 }
 
 // Now reads the run's clock.
@@ -77,6 +86,9 @@ func (c *Client) exchange(p Proxy, timeout time.Duration, method, path string, b
 	}
 	if err != nil {
 		return a, nil
+	}
+	if epoch := response.Header.Get("Fletch-Epoch"); epoch != "" {
+		c.epoch.Store(&epoch)
 	}
 	takeAnswer(&a, response, text)
 	return a, response.Header

@@ -97,7 +97,7 @@ func (t *traffic) keys() (all []string) {
 func (t *traffic) anywhere() load.Proxy { return t.proxies[rand.IntN(len(t.proxies))] }
 
 func (t *traffic) add(keys []string) *Call {
-	call := &Call{N: len(t.Calls), ID: uuid.Must(uuid.NewV7()).String(), Keys: keys}
+	call := &Call{N: len(t.Calls), ID: t.client.WithEpoch(uuid.Must(uuid.NewV7()).String()), Keys: keys}
 	t.Calls = append(t.Calls, call)
 	return call
 }

@@ -64,28 +64,45 @@ func (w *checker) underWay(s *shelf.State, wanted func(*shelf.Parcel) bool) bool
 	})
 }
 
-func (w *checker) revive(s *shelf.State, c *shelf.Change) {
-	found := &c.Revive.Report
-	listed := slices.Concat(found.Revived.Keys, found.Absent.Keys, found.Lost.Keys)
-	for _, o := range c.Revive.Objects {
-		if w.alive(o.Key) {
-			violate("shelf %d revived %s, which lives as %s", s.ID, o.Key, brief(w.current[o.Key]))
+// checkPublications takes a new atlas, before anybody has acted on it.
+func (c *Cluster) checkPublications() {
+	c.checker.atlas = c.atlas
+	for i := range c.atlas.Shelves {
+		s := &c.atlas.Shelves[i]
+		if !s.Recovery.Complete() || s.State == atlas.Creating || c.checker.void[s.Recovery.Sources[0].Shelf] {
+			continue
 		}
-		if !slices.Contains(listed, o.Key) || o.Exists() != slices.Contains(found.Revived.Keys, o.Key) {
+		objects := c.checker.publish(c.checker.log(s.ID).state)
+		c.followUps.revive(objects, c.now)
+	}
+}
+
+// publish checks a successor's whole plan, whose objects are the current ones from now on. It returns those.
+func (w *checker) publish(s *shelf.State) (objects []*object.Object) {
+	found := s.Recovery
+	if !found.Complete() {
+		violate("shelf %d is published with half a plan", s.ID)
+	}
+	revived, absent := found.Revived, slices.Concat(found.Absent.Keys, found.Lost.Keys)
+	for _, key := range s.Keys() {
+		o := s.Objects.Get(key)
+		if w.alive(key) {
+			violate("shelf %d revived %s, which lives as %s", s.ID, key, brief(w.current[key]))
+		}
+		if len(revived.Keys) == revived.Count && (o.Exists() != slices.Contains(revived.Keys, key) || o.Exists() == slices.Contains(absent, key)) {
 			violate("shelf %d revived %s, and its report is %s", s.ID, brief(o), brief(found))
 		}
-		w.mustOutdo(shelf.HighWater{Version: o.Version, Moves: o.Moves, Dropped: o.Dropped}, o.Key)
+		w.mustOutdo(shelf.HighWater{Version: o.Version, Moves: o.Moves, Dropped: o.Dropped}, key)
 		w.mustRemember(o)
+		w.hold(s, key)
+		w.note(o, o.Version-1)
+		w.unproved[key] = true
+		objects = append(objects, o)
 	}
-	for i := range c.Revive.Buckets {
-		w.mustBeGone(c.Revive.Buckets[i].ID)
+	for _, id := range s.BucketIDs() {
+		w.mustBeGone(id, s.ID)
 	}
-	s.Apply(c)
-	for _, o := range c.Revive.Objects {
-		w.hold(s, o.Key)
-		w.unproved[o.Key] = true
-	}
-	w.writeOff(s, c.Revive.Buckets)
+	w.writeOff(s)
 	w.horizon = max(w.horizon, found.Horizon)
 	w.shutOut = w.atlas.Epoch()
 	for _, source := range found.Sources {
@@ -93,6 +110,15 @@ func (w *checker) revive(s *shelf.State, c *shelf.Change) {
 	}
 	maps.DeleteFunc(w.early, func(id parcelID, _ []object.Key) bool { return w.void[id.giver] || w.void[id.taker] })
 	maps.DeleteFunc(w.skipped, func(stop stopover, _ bool) bool { return w.void[stop.at] })
+	return objects
+}
+
+// load checks that a plan goes only to a shelf that has never had anything else.
+func (w *checker) load(s *shelf.State, c *shelf.Change) {
+	if s.Recovery.Complete() || len(s.Lanes) > 0 {
+		violate("shelf %d has got a part of a plan, and is no hidden successor", s.ID)
+	}
+	s.Apply(c)
 }
 
 // mustOutdo checks that a name continues from higher counts than it has ever had.
@@ -115,15 +141,15 @@ func (w *checker) mustRemember(next *object.Object) {
 	}
 	for _, r := range last.Receipts {
 		if _, has := next.Receipt(r.ID); !has && w.epochs[r.ID] >= next.Dropped.Epoch {
-			violate("%s was recovered without a trace of operation %v, which could run again", next.Key, r.ID)
+			violate("%s was recovered without a trace of operation %v of epoch %d, which could run again", next.Key, r.ID, w.epochs[r.ID])
 		}
 	}
 }
 
-func (w *checker) mustBeGone(id object.BucketID) {
+func (w *checker) mustBeGone(id object.BucketID, successor object.ShelfID) {
 	for _, at := range slices.Sorted(maps.Keys(w.logs)) {
 		s := w.logs[at].state
-		if !w.atlas.IsLost(at) && (s.Buckets[id] != nil || w.underWay(s, func(p *shelf.Parcel) bool {
+		if at != successor && !w.atlas.Shelf(at).Ended() && (s.Buckets[id] != nil || w.underWay(s, func(p *shelf.Parcel) bool {
 			return slices.ContainsFunc(p.Buckets, func(b shelf.PackedBucket) bool { return b.ID == id })
 		})) {
 			violate("bucket %v was rebuilt, and shelf %d has it", id, at)
@@ -132,12 +158,12 @@ func (w *checker) mustBeGone(id object.BucketID) {
 }
 
 // writeOff forgets the names that rebuilt buckets do not know, which must be dead.
-func (w *checker) writeOff(s *shelf.State, buckets []shelf.PackedBucket) {
-	for _, b := range buckets {
-		w.createdBuckets[b.ID.Region] = true
+func (w *checker) writeOff(s *shelf.State) {
+	for id := range s.Buckets {
+		w.createdBuckets[id.Region] = true
 	}
 	for _, key := range slices.Sorted(maps.Keys(w.current)) {
-		if !slices.ContainsFunc(buckets, func(b shelf.PackedBucket) bool { return b.ID == key.Bucket() }) {
+		if s.Buckets[key.Bucket()] == nil {
 			continue
 		}
 		if _, unused := s.Hint(key); unused && w.alive(key) {

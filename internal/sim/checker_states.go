@@ -65,10 +65,6 @@ func (w *checker) applyAndNote(id object.ShelfID, change *shelf.Change) {
 	if change.Write != nil {
 		w.note(s.Objects.Get(change.Write.Key), before)
 	}
-	for i := 0; change.Revive != nil && i < len(change.Revive.Objects); i++ {
-		o := change.Revive.Objects[i]
-		w.note(o, o.Version-1)
-	}
 }
 
 // mustHaveCommitted checks a state that a watcher is shown. The values that an entry leaves out

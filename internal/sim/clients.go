@@ -279,7 +279,7 @@ func (cs *clients) echo(e *clientOp) {
 		return
 	}
 	impostor := cs.put(e.Op.Keys[0], cs.newValue())
-	impostor.ID = e.Op.ID
+	impostor.ID, impostor.Epoch = e.Op.ID, e.Op.Epoch
 	m.Submit(impostor, time.Second, func(a node.Answer) {
 		if a.Outcome.Status.Ran() {
 			violate("another request under the ID of #%d was answered with %s", e.number, brief(a))

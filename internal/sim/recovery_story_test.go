@@ -264,7 +264,8 @@ func TestRecoveryStopsExpectingAParcelThatWillNeverCome(t *testing.T) {
 	m.Advance(5 * time.Second)
 	m.require(len(m.checker.log(via).state.Passed) == 1, "nothing has passed")
 	m.declareLost()
-	m.require(m.recoveryReport().Revived.Count == 0 && len(m.checker.log(via).state.Passed) == 0, "%s", brief(m.recoveryReport()))
+	m.require(m.recoveryReport().Revived.Count == 0, "%s", brief(m.recoveryReport()))
+	m.require(m.Until(time.Second, func() bool { return len(m.checker.log(via).state.Passed) == 0 }), "it is still expected")
 	m.expect(m.bystander, "a", "2")
 	m.end()
 }
@@ -394,12 +395,15 @@ func TestRecoveryOutlivesItsLeaders(t *testing.T) {
 			m.declareLost()
 			pages, controller := 0, m.MachineOf(m.Status(m.bystander).Leader)
 			m.Watch(func(_, _ *Machine, message wire.Message) bool {
-				if page, ok := message.(*wire.InventoryPage); ok && page.Round.Number == 2 {
+				if _, ok := message.(*wire.Inventory); ok {
 					pages++
 				}
 				return true
 			})
-			m.require(m.Until(settleLimit, func() bool { return i%2 == 0 && pages > 5 || len(m.checker.unproved) > 0 }), "nothing happens")
+			m.require(m.Until(settleLimit, func() bool {
+				loaded := m.checker.log(m.atlas.Shelf(m.shelf).Successor).state.Recovery
+				return i%2 == 0 && pages > 5 || loaded != nil && loaded.Revived.Count > 0
+			}), "nothing happens")
 			m.require(!m.checker.void[m.shelf], "it is over already")
 
 			switch successor := m.atlas.Shelf(m.atlas.Shelf(m.shelf).Successor); victim {
@@ -515,28 +519,18 @@ func TestAShelfWithoutASurvivorNeedsTheOperatorsWord(t *testing.T) {
 }
 
 func TestAnIDDatedAheadDoesNotRunAgainAfterARecovery(t *testing.T) {
-	for name, forgotten := range map[string]bool{"the survivors know the shelf's time": false, "they have forgotten it": true} {
-		t.Run(name, func(t *testing.T) {
-			m := newLostShelf(t, 2)
-			m.put("osaka-1", "a", "1")
-			m.Advance(time.Second)
-			m.Cut(m.voters[:3], m.voters[3:])
-			early := m.Write(map[object.Key]string{"a": "2"})
-			early.ID = object.NewOpID(m.Wall()+object.MaxLead-1000, 1, 2)
-			m.require(m.Do("osaka-1", early).Outcome.Status == object.Succeeded, "it did not run")
-			crashAll(m.voters[:3])
-			m.Watch(func(_, _ *Machine, message wire.Message) bool {
-				if page, ok := message.(*wire.InventoryPage); ok && forgotten { // as from a survivor that has restarted
-					page.Time, page.Heard = 0, 0
-				}
-				return true
-			})
-			m.declareLost()
-			m.recoveryReport()
-			m.require(m.Do(m.bystander, early).Outcome.Status == object.TooOld, "its retry is not too old")
-			m.put(m.bystander, "a", "3")
-		})
-	}
+	m := newLostShelf(t, 2)
+	m.put("osaka-1", "a", "1")
+	m.Advance(time.Second)
+	m.Cut(m.voters[:3], m.voters[3:])
+	early := m.Write(map[object.Key]string{"a": "2"})
+	early.ID = object.NewOpID(m.Wall()+object.MaxLead-1000, 1, 2)
+	m.require(m.Do("osaka-1", early).Outcome.Status == object.Succeeded, "it did not run")
+	crashAll(m.voters[:3])
+	m.declareLost()
+	m.recoveryReport()
+	m.require(m.Do(m.bystander, early).Outcome.Status == object.TooOld, "its retry is not too old")
+	m.put(m.bystander, "a", "3")
 }
 
 // The fence must not put the atlas on the way of every operation.
@@ -681,8 +675,9 @@ func TestASurvivorAnswersOnlyOnceItsFreezeIsOnDisk(t *testing.T) {
 	const sync = 4 * time.Second
 	survivor.SetDiskDelay(sync)
 	var answeredAt time.Duration
+	ofShelf := func(s atlas.Source) bool { return s.Shelf == m.shelf }
 	m.Watch(func(from, _ *Machine, message wire.Message) bool {
-		if page, is := message.(*wire.InventoryPage); is && page.Survivor == survivor.ID() && page.Shelf == m.shelf && answeredAt == 0 {
+		if report, is := message.(*atlas.Report); is && from == survivor && slices.ContainsFunc(report.Survivors, ofShelf) && answeredAt == 0 {
 			answeredAt = m.now
 		}
 		return true

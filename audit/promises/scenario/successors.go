@@ -15,6 +15,7 @@ import (
 type recoveryReport struct {
 	Successor             int
 	Done, Incomplete      bool
+	AwaitsApproval        bool `json:"awaits_approval"`
 	Revived, Absent, Lost struct{ Keys []string }
 }
 
@@ -53,20 +54,27 @@ func destroy(group ...*rig.Proxy) {
 	}
 }
 
-// giveUpStranded waits until a shelf is stranded, and begins the recovery of all that are. It does not wait for the end.
-func (c *cluster) giveUpStranded(shelf int) {
-	c.run.need(c.run.until(patience, func() bool { return c.shelfNumbered(shelf).Stranded }), "shelf %d is not stranded", shelf)
-	c.run.sleep(3 * time.Second)
+// giveUpStranded has the recovery of all stranded shelves planned, but for a hidden successor. It does not wait for the plan.
+func (c *cluster) giveUpStranded(except int) {
 	for _, s := range c.status().Shelves {
-		if s.Stranded {
-			path := fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true", s.ID) // an atlas with a new leader wants to be asked again
+		if s.Stranded && s.ID != except {
+			path := fmt.Sprintf("/v1/shelves/%d/recover?accept_data_loss=true&review=true", s.ID) // an atlas with a new leader wants to be asked again
 			c.run.need(c.run.until(patience, func() bool { return c.first().Do("POST", path, "").Status == 200 }), "shelf %d cannot be given up", s.ID)
 		}
 	}
 }
 
-// lostSuccessor is bug 300. A shelf is recovered from a voter that lacks its last writes. Half of its objects move on,
-// and the successor is lost before it has reported. The control keeps the successor.
+// planFor waits until a recovery that is held for review has a plan, other than an earlier one.
+func (c *cluster) planFor(shelf, earlier int) (plan recoveryReport) {
+	c.run.need(c.run.until(recovery, func() bool {
+		plan = c.reportOn(shelf)
+		return plan.AwaitsApproval && plan.Successor != earlier
+	}), "the recovery of shelf %d has no new plan: %+v", shelf, plan)
+	return plan
+}
+
+// lostSuccessor is bug 300. A shelf is recovered from a voter that lacks its last writes. The successor has all the
+// objects, and clients try to take them away. It is then lost before the recovery has ended. The control keeps the successor.
 // The checker is not told of these writes, since they may be lost.
 func lostSuccessor(r *Run) {
 	c := r.start(size(5, 3, "--replicas", "3", "--placement", "pull"))
@@ -96,36 +104,30 @@ func lostSuccessor(r *Run) {
 	destroy(gone...)
 	mend()
 
-	c.giveUpStranded(first.ID)
-	for _, key := range keys {
-		r.need(r.until(recovery, func() bool { return strings.Contains(c.first().Do("GET", objects+key, "").Body, `"value":100`) }), "%s was not revived without its last write", key)
-	}
-	successor := c.shelfNumbered(c.reportOn(first.ID).Successor)
-	gone = c.holderAndVoter(successor)
-	r.need(gone != nil, "the successor cannot be lost without the atlas")
-	shelves = c.status().Shelves
-	i = slices.IndexFunc(shelves, func(s rig.Shelf) bool {
-		return s.Holder != "" && s.Holder == s.Home && len(rig.Without(c.awakeVoters(s), gone...)) == 3
+	r.need(r.until(patience, func() bool { return c.shelfNumbered(first.ID).Stranded }), "shelf %d is not stranded", first.ID)
+	r.sleep(3 * time.Second)
+	c.giveUpStranded(0)
+	plan := c.planFor(first.ID, 0)
+	load.Each(keys, len(keys), func(key string) {
+		reply := c.first().Do("PUT", objects+key, "0", "If-None-Match: *", "Fletch-Timeout: 2s") // a write would pull its object
+		r.Check("OPS-7", reply.Status >= 500, "before its recovery is published, %s is answered with %v", key, reply)
 	})
-	r.need(i >= 0, "no shelf is apart from the successor")
-	refuge := c.Named(shelves[i].Holder)[0]
-	for _, key := range keys[:4] {
-		r.need(r.until(failover, func() bool { // a write pulls its object, though its condition fails
-			refuge.Do("PUT", objects+key, "0", "If-None-Match: *", withID(load.IDAt(time.Now().Add(58*time.Second))))
-			return c.holder(key) == refuge
-		}), "%s did not move to %s", key, refuge)
-	}
 	if !r.Control {
-		r.need(!c.reportOn(first.ID).Done, "the recovery ended too soon")
+		gone = c.holderAndVoter(c.shelfNumbered(plan.Successor))
+		r.need(gone != nil, "the successor cannot be lost without the atlas")
 		destroy(gone...)
-		c.giveUpStranded(successor.ID)
+		r.sleep(10 * time.Second)
+		c.giveUpStranded(plan.Successor)
+		code, said := c.Command(c.first(), "recover", fmt.Sprint(first.ID), "--approve", fmt.Sprint(plan.Successor))
+		r.Check("OPS-7", code != 0, "the plan of a successor that is gone was published: %.300s", said)
+		plan = c.planFor(first.ID, plan.Successor)
 	}
 
-	code, said := c.Command(c.first(), "recover", fmt.Sprint(first.ID), "--accept-data-loss", "--json")
+	code, said := c.Command(c.first(), "recover", fmt.Sprint(first.ID), "--approve", fmt.Sprint(plan.Successor), "--json")
 	r.need(r.Check("OPS-7", code == 0, "fletch recover exits with %d: %.300s", code, said), "the shelf was not recovered")
 	var report recoveryReport
 	r.must(json.NewDecoder(strings.NewReader(said)).Decode(&report))
-	r.Check("OPS-7", report.Incomplete != r.Control, "the report says incomplete: %t", report.Incomplete)
+	r.Check("OPS-7", report.Done && !report.Incomplete, "the report is %+v", report)
 	for _, key := range keys {
 		r.expect("OPS-7", key+" after its recovery", c.first().Do("GET", objects+key, ""), 200, `"value":100`)
 		for _, promise := range []string{"OPS-7", "BRIEF-4"} {

@@ -29,6 +29,7 @@ type View struct {
 
 	strandedShelves int
 	epoch           object.Epoch
+	recoveryCut     Version
 }
 
 // NewView indexes an atlas.
@@ -36,7 +37,8 @@ func NewView(a *Atlas) *View {
 	n := len(a.Regions)
 	v := &View{
 		Atlas: a, regions: make(map[string]RegionID, n), buckets: map[string][]object.ShelfID{},
-		proxies: make([][]object.ProxyID, n), open: make([][]object.ShelfID, n), stranded: make([]bool, n), epoch: a.Epoch(),
+		proxies: make([][]object.ProxyID, n), open: make([][]object.ShelfID, n), stranded: make([]bool, n),
+		epoch: a.Epoch(), recoveryCut: a.RecoveryCut(),
 	}
 	for i := range a.Regions {
 		v.regions[a.Regions[i].Name] = RegionID(i)
@@ -62,6 +64,9 @@ func NewView(a *Atlas) *View {
 
 // Epoch is Atlas.Epoch, without the counting.
 func (v *View) Epoch() object.Epoch { return v.epoch }
+
+// RecoveryCut is Atlas.RecoveryCut, without the search.
+func (v *View) RecoveryCut() Version { return v.recoveryCut }
 
 // ProxiesIn lists a region's proxies, oldest first.
 func (v *View) ProxiesIn(region RegionID) []object.ProxyID { return v.proxies[region] }

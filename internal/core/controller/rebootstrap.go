@@ -27,7 +27,10 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.
 	for i := range next.Shelves {
 		// A version that is lost may have opened it, and a shelf that is being created is
 		// discarded as empty if its voters are slow to turn up.
-		if s := &next.Shelves[i]; s.State == atlas.Creating && mayHaveOpened(s, agreed, stopped) {
+		switch s := &next.Shelves[i]; {
+		case next.Hidden(s):
+			doubtSuccessor(next, s, stopped)
+		case s.State == atlas.Creating && mayHaveOpened(s, agreed, stopped):
 			s.State = atlas.Open
 		}
 	}

@@ -13,16 +13,48 @@ import (
 // travel with every version, so afterwards only their counts stay.
 const reportKeysTime = time.Hour
 
-// recoveryPlanner names the shelf that recovers the lost ones, and publishes its report.
+// recoveryPlanner takes a recovery through its steps, which package recovery explains. All the shelves that
+// are being recovered have one successor, since what each had can only be judged together.
 type recoveryPlanner struct {
 	*plan
 	layout *layout
+	fence  *lossFence
 }
 
-// recover gives all the shelves that are being recovered one successor, since what each
-// had can only be judged together, and ends their recovery together.
 func (p recoveryPlanner) recover() {
-	var lost []object.ShelfID
+	lost, returned := p.lostShelves()
+	if len(lost) == 0 {
+		return
+	}
+	successor := p.hiddenSuccessor()
+	if successor != nil && successor.Inputs != nil && (returned || p.outdated(successor, lost)) {
+		shelfPlanner{p.plan}.end(successor)
+		successor = nil
+	}
+	if successor == nil {
+		successor = p.next.Shelf(p.createSuccessor(lost))
+	}
+	for _, id := range lost {
+		if s := p.next.Shelf(id); successor != nil {
+			set(p.plan, &s.Successor, successor.ID)
+		} else {
+			set(p.plan, &s.Successor, 0)
+		}
+	}
+	switch {
+	case successor == nil:
+	case successor.Inputs == nil:
+		p.awaitFence(successor, lost)
+	case successor.Recovery == nil:
+		p.awaitPlan(successor)
+	}
+	if successor != nil && successor.Recovery != nil && p.news.led(successor.ID) && !p.next.AwaitsApproval(successor) {
+		p.publish(successor, lost)
+	}
+}
+
+// lostShelves lists those that are being recovered, and reports whether any has a new survivor.
+func (p recoveryPlanner) lostShelves() (lost []object.ShelfID, returned bool) {
 	for i := range p.next.Shelves {
 		s := &p.next.Shelves[i]
 		if !s.Ended() && p.news.led(s.ID) && p.news.shelf(s.ID).FenceBlocked {
@@ -32,39 +64,30 @@ func (p recoveryPlanner) recover() {
 		p.dropOldKeys(s)
 		if s.Recovering() {
 			lost = append(lost, s.ID)
-			set(p.plan, &s.LossUnheard, s.LossUnheard && !p.mostKnowLoss(s.ID))
-			if p.next.NoteReturns(s) {
-				p.rearranged = true
-			}
+			set(p.plan, &s.LossUnheard, s.LossUnheard && !mostKnowLoss(p.plan, s.ID))
+			returned = p.next.NoteReturns(s) || returned
 		}
 	}
-	if len(lost) == 0 {
-		return
-	}
-	var successor object.ShelfID
-	for _, id := range lost {
-		if named := p.next.Shelf(p.next.Shelf(id).Successor); named != nil && !named.Ended() {
-			successor = named.ID
-		}
-	}
-	if successor == 0 {
-		successor = p.createSuccessor(lost)
-	}
-	for _, id := range lost {
-		set(p.plan, &p.next.Shelf(id).Successor, successor)
-	}
-	if successor != 0 {
-		p.conclude(p.next.Shelf(successor), lost)
-	}
+	p.rearranged = p.rearranged || returned
+	return lost, returned
 }
 
-// mostKnowLoss reports whether most proxies have saved that a shelf is lost, so that they give it no more permits.
-func (p recoveryPlanner) mostKnowLoss(id object.ShelfID) bool {
-	news := p.news.shelf(id)
-	if view := p.news.env.View; view.IsLost(id) {
-		news.lostIn = cmp.Or(news.lostIn, view.Version)
+func (p recoveryPlanner) hiddenSuccessor() *atlas.Shelf {
+	for i := range p.next.Shelves {
+		if s := &p.next.Shelves[i]; p.next.Hidden(s) {
+			return s
+		}
 	}
-	return news.lostIn != 0 && p.next.MostProxies(func(proxy *atlas.Proxy) bool { return p.news.proxy(proxy.ID).saved >= news.lostIn })
+	return nil
+}
+
+// outdated reports whether a successor's inputs leave out a lost shelf, or can no longer be read.
+func (p recoveryPlanner) outdated(successor *atlas.Shelf, lost []object.ShelfID) bool {
+	givenUp := func(source atlas.Source) bool {
+		return source.Survivor != 0 && !p.next.Awaits(p.next.Shelf(source.Shelf), source.Survivor)
+	}
+	sources := successor.Inputs.Sources
+	return len(sources) < len(lost) || successor.Recovery == nil && (p.news.shelf(successor.ID).Spoiled || slices.ContainsFunc(sources, givenUp))
 }
 
 // createSuccessor adds a shelf at the first lost one's home, or as near as can be. It returns 0 if too
@@ -78,25 +101,41 @@ func (p recoveryPlanner) createSuccessor(lost []object.ShelfID) object.ShelfID {
 			home = p.next.Proxy(slices.MinFunc(layout.proxies[region], layout.byLoad))
 		}
 	}
-	id := shelfPlanner{p.plan}.create(layout, home)
-	if home.Shelf == 0 {
-		home.Shelf = id
-	}
-	return id
+	return shelfPlanner{p.plan}.create(layout, home)
 }
 
-// conclude ends the recoveries once the successor's report covers all the lost shelves.
-func (p recoveryPlanner) conclude(successor *atlas.Shelf, lost []object.ShelfID) {
-	news := p.news.shelf(successor.ID)
-	if !successor.WaitingOn.Equal(news.WaitingOn) {
-		successor.WaitingOn = news.WaitingOn
+// awaitFence fixes the inputs once the lost shelves have stopped, and every survivor has told what it has.
+func (p recoveryPlanner) awaitFence(successor *atlas.Shelf, lost []object.ShelfID) {
+	sources, missing := surveyLoss(p.plan, lost)
+	if p.fence.holds(p.plan, missing) && missing.OrNil() == nil {
+		successor.Inputs = p.next.NewInputs(sources, min(p.reached, p.past))
 		p.rearranged = true
 	}
-	if slices.ContainsFunc(lost, func(id object.ShelfID) bool { return !news.Recovery.Covers(id) }) {
-		return
+	if p.now-p.news.shelf(successor.ID).since > atlas.WaitingOnAfter || successor.Inputs != nil {
+		p.showWait(successor, missing.OrNil())
 	}
-	successor.Recovery = news.Recovery
-	p.rearranged = true
+}
+
+func (p recoveryPlanner) awaitPlan(successor *atlas.Shelf) {
+	news := p.news.shelf(successor.ID)
+	p.showWait(successor, news.WaitingOn)
+	if news.Recovery != nil {
+		successor.Recovery = news.Recovery
+		p.rearranged = true
+	}
+}
+
+func (p recoveryPlanner) showWait(successor *atlas.Shelf, waitingOn *atlas.WaitingOn) {
+	if !successor.WaitingOn.Equal(waitingOn) {
+		successor.WaitingOn = waitingOn
+		p.rearranged = true
+	}
+}
+
+// publish opens the successor, and ends the recovery.
+func (p recoveryPlanner) publish(successor *atlas.Shelf, lost []object.ShelfID) {
+	set(p.plan, &successor.State, atlas.Open)
+	successor.Inputs = nil
 	for _, id := range lost {
 		s := p.next.Shelf(id)
 		s.Voters, s.Former, s.Constant = nil, nil, nil
@@ -104,9 +143,9 @@ func (p recoveryPlanner) conclude(successor *atlas.Shelf, lost []object.ShelfID)
 	}
 }
 
-// dropOldKeys drops the keys from a report that is older than reportKeysTime.
+// dropOldKeys drops the keys from a report that was published over reportKeysTime ago.
 func (p recoveryPlanner) dropOldKeys(s *atlas.Shelf) {
-	if s.Recovery == nil || len(s.Recovery.Revived.Keys)+len(s.Recovery.Absent.Keys)+len(s.Recovery.Lost.Keys) == 0 {
+	if s.Recovery == nil || s.Inputs != nil || len(s.Recovery.Revived.Keys)+len(s.Recovery.Absent.Keys)+len(s.Recovery.Lost.Keys) == 0 {
 		return
 	}
 	news := p.news.shelf(s.ID)
@@ -117,5 +156,14 @@ func (p recoveryPlanner) dropOldKeys(s *atlas.Shelf) {
 		short.Revived.Keys, short.Absent.Keys, short.Lost.Keys = nil, nil, nil
 		s.Recovery = &short
 		p.rearranged = true
+	}
+}
+
+// doubtSuccessor is for an atlas that is being recovered. A version that is lost may have published a successor, and one of
+// its voters that has stopped may have served it then. It may as well have only half its plan. So it is recovered in its turn.
+func doubtSuccessor(next *atlas.Atlas, s *atlas.Shelf, stopped []object.ProxyID) {
+	if slices.ContainsFunc(s.Voters, func(id object.ProxyID) bool { return slices.Contains(stopped, id) }) {
+		next.DeclareLost(s)
+		s.AssumedStopped = true // the operator has said so of all that did not answer
 	}
 }

@@ -107,7 +107,7 @@ func TestARecoveryPrefersProxiesWithRoomButWaitsForNone(t *testing.T) {
 		f.machine.Atlas.Shelf(1).Home = smallest
 		a := f.agree(func(p *plan) {
 			p.room = newRoom(p)
-			recoveryPlanner{p, newLayout(p.next)}.recover()
+			recoveryPlanner{p, newLayout(p.next), &lossFence{}}.recover()
 		})
 		successor := a.Shelf(a.Shelf(1).Successor)
 		if successor == nil {
@@ -172,7 +172,7 @@ func TestWhatASuccessorHasRevivedIsCountedOnce(t *testing.T) {
 	f, _ := withOneSmallProxy(heavy)
 	f.machine.Atlas.DeclareLost(f.machine.Atlas.Shelf(1))
 	nameSuccessor := func() *atlas.Shelf {
-		a := f.agree(func(p *plan) { recoveryPlanner{p, newLayout(p.next)}.recover() })
+		a := f.agree(func(p *plan) { recoveryPlanner{p, newLayout(p.next), &lossFence{}}.recover() })
 		return a.Shelf(a.Shelf(1).Successor)
 	}
 	successor := nameSuccessor()
@@ -186,7 +186,7 @@ func TestWhatASuccessorHasRevivedIsCountedOnce(t *testing.T) {
 	expect("at first", heavy)
 	news := f.news.shelf(successor.ID)
 	news.Bytes, news.WaitingOn = small, &atlas.WaitingOn{Shelves: []object.ShelfID{2}}
-	expect("while it waits with objects of its own", heavy+small)
+	expect("while it waits with a part of the plan", heavy)
 	news.Bytes, news.WaitingOn = heavy, nil
 	expect("once it has revived all", heavy)
 	f.machine.Atlas.DeclareLost(successor)

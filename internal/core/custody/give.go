@@ -192,9 +192,6 @@ func (g *giver) pack(change *shelf.Give) (parcel *shelf.Parcel, returning []bool
 	// Nobody waits for an express give to commit, so it can share a later entry.
 	g.pipeline.applyLazy(shelf.Change{Give: change})
 	outbox := g.pipeline.Draft.Lane(change.Lane).Outbox
-	if g.hooks.Gave != nil {
-		g.hooks.Gave(outbox[len(outbox)-1])
-	}
 	return outbox[len(outbox)-1], returning
 }
 

@@ -117,7 +117,7 @@ func TestADeposedLeaderThatGetsASecondCopyOfAnObjectStops(t *testing.T) {
 		r.Receive(&wire.Parcel{Parcel: &shelf.Parcel{Giver: halfway, Taker: here, Number: 1, Objects: later}})
 	}
 	retrieve := func(r *rig) { r.Receive(&wire.Taken{Giver: here, Taker: far, Final: true}) }
-	revive := func(r *rig) { r.Revive(&shelf.Revival{Objects: later}) }
+	revive := func(r *rig) { r.Do(shelf.Change{Revive: &shelf.Revival{Objects: later}}) }
 	for name, steps := range map[string][]func(*rig){
 		"in a parcel":                    {take},
 		"back from a sealed shelf":       {give, take, retrieve},

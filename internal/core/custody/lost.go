@@ -27,6 +27,45 @@ func (h *handoff) fenceLost() {
 			h.pipeline.Do(shelf.FenceLost(id))
 			h.taker.giveCommitted(id, everyParcel)
 		}
+		if s := &view.Shelves[i]; s.Recovery != nil && s.State != atlas.Creating {
+			h.dropPassed(s.Recovery.Abandoned)
+		}
+	}
+}
+
+// dropPassed stops expecting the passed objects whose parcels a recovery has found lost.
+func (h *handoff) dropPassed(abandoned []atlas.PassedCopy) {
+	for _, a := range abandoned {
+		if passed := (shelf.Copy{Key: a.Key, Moves: a.Moves}); a.Shelf == h.pipeline.ID() && slices.Contains(h.pipeline.Draft.Passed, passed) {
+			h.pipeline.Do(shelf.Change{DropPassed: []shelf.Copy{passed}})
+		}
+	}
+}
+
+// Fenced is atlas.ShelfReport.Fenced.
+func (l *Leader) Fenced() object.Epoch {
+	view, recovering := l.env.View, false
+	for i := range view.Shelves {
+		s := &view.Shelves[i]
+		if s.State == atlas.Lost && !l.Committed.FencedLost(s.ID) {
+			return 0
+		}
+		recovering = recovering || s.Recovering()
+	}
+	if !recovering || !l.Open() {
+		return 0
+	}
+	return view.Epoch()
+}
+
+// MayLoad reports whether the leader is that of a hidden successor, and may propose a part of its plan.
+func (l *Leader) MayLoad() bool { return l.hidden && l.group.Serving() }
+
+// reveal lets a successor serve once the atlas has published it. Its whole plan had committed before that.
+func (l *Leader) reveal() {
+	if l.hidden && l.env.View.Shelf(l.ID()).State != atlas.Creating && !l.env.View.Shelf(l.ID()).Ended() {
+		l.hidden = false
+		l.maintenance.inherited = l.Committed.Forwards.Clone()
 	}
 }
 
@@ -53,24 +92,4 @@ func (h *handoff) abandonLane(id shelf.Lane, peer *atlas.Shelf) {
 	if lane := h.pipeline.Draft.Lane(id); len(lane.Outbox) > 0 && peer != nil && peer.State == atlas.Lost && !peer.Recovering() {
 		h.pipeline.Do(shelf.Change{Forget: &shelf.Through{Lane: id, Number: lane.Given}})
 	}
-}
-
-// Revive puts a part of a recovery's plan on the shelf.
-func (h *handoff) Revive(r *shelf.Revival) {
-	h.pipeline.Do(shelf.Change{Revive: r})
-	keys := make([]object.Key, len(r.Objects))
-	forwards := slices.Clone(r.Forwards)
-	for i, o := range r.Objects {
-		keys[i] = o.Key
-		forwards = append(forwards, object.Arrow{Key: o.Key, Place: h.pipeline.Draft.Forwards.Get(o.Key)})
-		h.pipeline.Touch(o.Key)
-	}
-	h.pipeline.OnCommit(Urgent, func() {
-		for _, a := range forwards {
-			h.router.Point(a)
-			h.backlog.addForward(a, 0)
-		}
-	})
-	h.backlog.checkBuckets()
-	h.hooks.Listener.Arrived(h.pipeline.ID(), keys, nil)
 }

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "5cc494fec411a5f9"
+const goldenDigest = "9745177619535bd6"

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"math"
+	"slices"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -31,5 +32,40 @@ func (s *State) revive(r *Revival) {
 	for i := range r.Buckets {
 		s.Buckets[r.Buckets[i].ID] = r.Buckets[i].unpack()
 	}
+	for _, a := range r.Names {
+		s.Buckets[a.Key.Bucket()].Directory.set(a.Key, a.Place)
+	}
 	s.Recovery = s.Recovery.Join(&r.Report)
+}
+
+// DistrustReclaims is for a draft with entries that a later leader may have overwritten, so that their reclaims prove nothing.
+// It lowers each bucket's high water to the move count up to which a name that the bucket does not list has surely been
+// reclaimed. A count that is too low does no other harm, since a recovery leaps far above it.
+func (s *State) DistrustReclaims(committed *State) {
+	proven := func(id object.BucketID, directory *Directory) object.Moves {
+		before := committed.Buckets[id]
+		if before == nil {
+			return 0
+		}
+		for key := range before.Directory.All {
+			if _, listed := directory.get(key); !listed {
+				return 0
+			}
+		}
+		return before.HighWater.Moves
+	}
+	for id, b := range s.Buckets {
+		b.HighWater.Moves = proven(id, &b.Directory)
+	}
+	for _, lane := range s.Lanes {
+		for i, parcel := range lane.Outbox {
+			parcel = new(*parcel)
+			parcel.Buckets = slices.Clone(parcel.Buckets)
+			for j := range parcel.Buckets {
+				b := &parcel.Buckets[j]
+				b.HighWater.Moves = proven(b.ID, new(directoryOf(b.Directory)))
+			}
+			lane.Outbox[i] = parcel
+		}
+	}
 }

@@ -479,7 +479,15 @@ paths:
           in: query
           description: Swears that the missing voters have stopped. It is needed only if no voter is left by which to fence them, or while the status has the outage second_cluster. For a shelf that is being recovered already, it also gives up the survivors that are down now.
           schema: {type: boolean}
+        - {name: review, in: query, description: Holds the recovery back until its plan is approved., schema: {type: boolean}}
         - $ref: "#/components/parameters/Since"
+      responses: *changed
+  /v1/recoveries/{id}/approve:
+    post:
+      operationId: approveRecovery
+      summary: Let a recovery that is held for review publish its plan (scope admin)
+      parameters:
+        - {name: id, in: path, required: true, description: "The plan's number, which is that of its successor. If a newer plan has replaced it, the answer is 400.", schema: {type: integer, minimum: 1}}
       responses: *changed
   /v1/atlas/recover:
     post:
@@ -1233,8 +1241,9 @@ components:
               term: {type: integer}
               index: {type: integer}
               inherited_from: {type: array, items: {type: integer}, description: "The retired or lost shelves that it had taken over. If the survivor missed that, their objects are lost and in no list, however old."}
-        successor: {type: integer, description: The new shelf. 0 until there is one.}
+        successor: {type: integer, description: "The new shelf, and the number of the plan. It is 0 until there is one, and may change until the recovery is done."}
         done: {type: boolean}
+        awaits_approval: {type: boolean, description: "The rest is a plan, of which nothing takes effect until it is approved."}
         awaited_shelves: {type: array, items: {type: integer}}
         unfenced: {type: array, items: {type: integer}, description: Lost shelves that may still be serving. Start one of their voters or recover them with assume_stopped.}
         awaited_proxies: {type: array, items: {type: string}}
@@ -1242,7 +1251,7 @@ components:
         absent: {$ref: "#/components/schemas/KeyList"}
         lost: {$ref: "#/components/schemas/KeyList"}
         rebuilt_buckets: {type: integer}
-        incomplete: {type: boolean, description: "A successor was lost before it had reported, so a name that is absent may be in no list."}
+        incomplete: {type: boolean, description: "The atlas was recovered meanwhile, and may have forgotten a published plan. What that revived may be in no list."}
         receipt_horizon: {type: string, format: date-time, description: No operation ID dated up to this runs on a recovered name.}
     KeyList:
       type: object

@@ -52,7 +52,7 @@ var routeInputs = map[string]inputs{
 	"POST /v1/proxies/{name}/confirm-disk": {query: params{"run": anyText}},
 	"POST /v1/regions/{name}/drain":        {query: params{"since": filled}},
 
-	"POST /v1/shelves/{id}/recover": {query: params{"since": filled, "accept_data_loss": boolean, "assume_stopped": boolean}},
+	"POST /v1/shelves/{id}/recover": {query: params{"since": filled, "accept_data_loss": boolean, "assume_stopped": boolean, "review": boolean}},
 
 	"POST /v1/atlas/recover": {query: params{"since": filled, "assume_stopped": anyText, "outage": anyText}},
 

@@ -1,0 +1,114 @@
+package atlas
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Inputs is all that a recovery's plan depends on, or names it. A successor gets them once, and they never change.
+type Inputs struct {
+	// Sources has every shelf that is being recovered, with its best survivor.
+	Sources []Source
+	// Live has the other shelves that may have anything. Each is read as it was at its marker for Cut.
+	Live []object.ShelfID
+	Cut  Version
+	// Newest is the highest ID that any shelf had then.
+	Newest  object.ShelfID
+	Regions []BucketRegion
+	// Unreported has those of the lost shelves that were successors, and whose reports were lost. See LostItsReport.
+	Unreported []object.ShelfID
+	// Floor is below every version and move count that the recovery gives, and above all from before.
+	Floor uint64
+	// ShutOut has the operation IDs that must not run on what is revived.
+	ShutOut object.Dates
+}
+
+// BucketRegion is a region that has buckets, or "" for the keys that name none, and the shelf that creates those.
+type BucketRegion struct {
+	Name    string
+	Creator object.ShelfID
+}
+
+// rangeShift gives each loss a range of counts of its own. Clients' floats stay exact for 8,191 losses.
+const rangeShift = 40
+
+// NewInputs announces a cut in this version. The horizon is a time that has come, and by which the lost shelves had stopped.
+func (a *Atlas) NewInputs(sources []Source, horizon object.Millis) *Inputs {
+	inputs := &Inputs{
+		Sources: sources, Live: a.LiveShelves(), Cut: a.Version, Newest: object.ShelfID(len(a.Shelves)),
+		Floor:   (uint64(a.RecoveryEpoch()) + uint64(a.Restore.Floor>>rangeShift)) << rangeShift,
+		ShutOut: object.Dates{Through: horizon, Epoch: a.Epoch()},
+	}
+	for name, creator := range a.BucketCreators {
+		inputs.Regions = append(inputs.Regions, BucketRegion{name, creator})
+	}
+	for _, source := range sources {
+		if a.Shelf(source.Shelf).LostItsReport() {
+			inputs.Unreported = append(inputs.Unreported, source.Shelf)
+		}
+	}
+	return inputs
+}
+
+// Recovers reports whether a shelf is among the lost ones.
+func (in *Inputs) Recovers(id object.ShelfID) bool {
+	return slices.ContainsFunc(in.Sources, func(s Source) bool { return s.Shelf == id })
+}
+
+// Source names a shelf's inventory. That of a live one has no survivor.
+func (in *Inputs) Source(id object.ShelfID) Source {
+	if i := slices.IndexFunc(in.Sources, func(s Source) bool { return s.Shelf == id }); i >= 0 {
+		return in.Sources[i]
+	}
+	return Source{Shelf: id}
+}
+
+// Shelves lists the lost shelves, and then the live ones.
+func (in *Inputs) Shelves() (ids []object.ShelfID) {
+	for _, source := range in.Sources {
+		ids = append(ids, source.Shelf)
+	}
+	return append(ids, in.Live...)
+}
+
+// Hidden reports whether a shelf is a successor that has not been published. It serves nothing, and may be discarded.
+func (a *Atlas) Hidden(s *Shelf) bool { return s.State == Creating && a.IsRecovering(s.ID) }
+
+// LiveShelves lists those that serve, or soon may.
+func (a *Atlas) LiveShelves() (ids []object.ShelfID) {
+	for i := range a.Shelves {
+		if s := &a.Shelves[i]; !s.Ended() && !a.Hidden(s) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// RecoveryCut is the cut that a successor is reading, or 0.
+func (a *Atlas) RecoveryCut() Version {
+	for i := range a.Shelves {
+		if s := &a.Shelves[i]; s.Inputs != nil && s.Recovery == nil {
+			return s.Inputs.Cut
+		}
+	}
+	return 0
+}
+
+// AwaitsApproval reports whether a successor has its plan, and is held back for an operator.
+func (a *Atlas) AwaitsApproval(successor *Shelf) bool {
+	held := func(s Shelf) bool { return s.Recovering() && s.Review }
+	return successor.Inputs != nil && successor.Recovery != nil && !successor.Approved && slices.ContainsFunc(a.Shelves, held)
+}
+
+// approve names a plan by its successor, which never has another.
+func (a *Atlas) approve(id object.ShelfID) error {
+	switch s := a.Shelf(id); {
+	case s == nil || !s.Recovery.Complete():
+		return fmt.Errorf("there is no plan %d: it is not made yet, or has been replaced by a newer one, which needs a review of its own", id)
+	case s.Inputs != nil:
+		s.Approved = true
+	}
+	return nil
+}

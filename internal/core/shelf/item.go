@@ -1,0 +1,49 @@
+package shelf
+
+import (
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go run -C ../../../tools ./encoders $PWD/item.go item_gen.go
+//msgp:replace object.Key with:string
+//msgp:tuple Item BucketCopy
+
+// Item is one thing that a shelf knows of a name.
+type Item struct {
+	Key  object.Key
+	Kind ItemKind
+	// Place is where a directory entry or a forward points. Of a copy it has only the move count.
+	Place object.Place
+	// Parcel is the one in the outbox that has the copy or the bucket. It is zero for what is on the shelf.
+	Parcel Through
+	// Object is the copy itself, if that is on a lost shelf or was bound for one.
+	Object *object.Object
+}
+
+// ItemKind says what an item is.
+type ItemKind uint8
+
+// The kinds of item.
+const (
+	Held      ItemKind = iota // a copy of the object
+	Listed                    // an entry in a copy of its bucket
+	Forwarded                 // a forward
+	Passed                    // a copy that is yet to arrive, and has already gone on: see State.Passed
+)
+
+// Summary is the part of an inventory that is not about single names.
+type Summary struct {
+	Buckets        []BucketCopy
+	CreatedBuckets []string
+	Taken          []atlas.LaneMark
+	// Newest is the highest ID among the shelves that it has dealt with.
+	Newest object.ShelfID
+}
+
+// BucketCopy is a bucket that is on the shelf, or in one of its parcels.
+type BucketCopy struct {
+	ID        object.BucketID
+	Parcel    Through // as in an Item
+	HighWater HighWater
+}
