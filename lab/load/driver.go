@@ -47,7 +47,7 @@ type Interruptible interface {
 type Reply struct {
 	object.Outcome
 	RetryAfter time.Duration
-	// Queued is how long the attempt stood in line for the connection that it used.
+	// Queued is how long the attempt stood in line for the connection that it used, while its proxy was not silent.
 	Queued time.Duration
 	// Holder, unless it is empty, is the address to which requests for the same objects should go.
 	Holder string

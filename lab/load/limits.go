@@ -57,17 +57,19 @@ type budget struct {
 	reserve int64   // of the usual slots, which no sale borrows
 }
 
-// newBudget gives sales enough for three seconds without an answer, but no more
-// than two thirds of n. With n = 0 there is no limit.
+// newBudget gives sales enough for three seconds without an answer, and for longer if the usual traffic
+// keeps that much too, but no more than two thirds of n. With n = 0 there is no limit.
 func newBudget(n int, shoppers *workload.Shoppers) *budget {
 	b := &budget{sales: make([]share, shoppers.Regions)}
-	rates, total := make([]float64, shoppers.Regions), 0.0
+	const least = 3 // seconds
+	rates, total, usual := make([]float64, shoppers.Regions), 0.0, 0.0
 	for _, seat := range shoppers.Seats() {
 		rates[seat.Region] += seat.Sales
 		total += seat.Sales
+		usual += seat.Usual
 	}
 	b.reserve = int64(n / 3)
-	seconds := min(3, float64(n)*2/3/total)
+	seconds := min(max(least, (float64(n)-least*usual)/total), float64(n)*2/3/total)
 	if n == 0 {
 		n, seconds = math.MaxInt, 1e6
 	}

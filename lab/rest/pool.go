@@ -32,6 +32,8 @@ const (
 	// standingPerDial is how many standing connections earn a busy proxy one dial more.
 	// When it stalls, it needs new connections as fast as its operations arrive.
 	standingPerDial = 128
+	// silence is how long a proxy finishes nothing before those in line are taken to wait for it, and not for the generator.
+	silence = 100 * time.Millisecond
 	// spare is how many idle connections to a proxy overdue attempts leave to others.
 	spare = 8
 )
@@ -71,6 +73,8 @@ type pool struct {
 	mu    sync.Mutex
 	idle  []*conn // the most recently used last
 	dials int     // at once, in each line
+	// heard is when the proxy last finished an answer or a handshake, and resumed when it last did so after a silence.
+	heard, resumed time.Time
 	// An attempt that hangs keeps its connection, and another must be made in its
 	// place. So sales and overdue attempts have lines of their own.
 	usual, sales, overdue line
@@ -127,7 +131,7 @@ func (p *pool) get(ctx context.Context, l *line) (*conn, error) {
 		case c == nil:
 			return p.useTurn(l, asked)
 		case asked.Sub(c.used) < idleLimit:
-			c.queued = time.Since(asked)
+			c.queued = p.queuedSince(asked)
 			return c, nil
 		default:
 			p.close(c)
@@ -179,15 +183,34 @@ func (p *pool) leave(l *line, served chan *conn) {
 
 func (p *pool) useTurn(l *line, asked time.Time) (*conn, error) {
 	defer p.passTurn(l)
-	queued := time.Since(asked)
-	if queued > dialWithin {
+	queued := p.queuedSince(asked)
+	if time.Since(asked) > dialWithin {
 		return nil, fmt.Errorf("%s has been too slow to take connections", p.host)
 	}
 	c, err := p.dial()
 	if err == nil {
 		c.queued = queued
+		p.mu.Lock()
+		p.hearLocked()
+		p.mu.Unlock()
 	}
 	return c, err
+}
+
+func (p *pool) hearLocked() {
+	now := time.Now()
+	if now.Sub(p.heard) > silence {
+		p.resumed = now
+	}
+	p.heard = now
+}
+
+// queuedSince is how long the generator has kept an attempt in line. That leaves out a wait for a
+// silent proxy, since a shopper with a connection of her own would have had that too.
+func (p *pool) queuedSince(asked time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(time.Since(asked), time.Since(p.resumed))
 }
 
 func (p *pool) passTurn(l *line) {
@@ -235,6 +258,7 @@ func (p *pool) put(c *conn, closing bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.hearLocked()
 	served := p.usual.serve(c) || p.sales.serve(c) || len(p.idle) >= spare && p.overdue.serve(c)
 	if !served {
 		p.idle = append(p.idle, c)

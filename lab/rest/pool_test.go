@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -161,4 +162,21 @@ func TestOverdueAttemptsLeaveTheLastConnectionsToOthers(t *testing.T) {
 	}
 	p.resume()
 	stuck.Wait()
+}
+
+func TestAWaitForASilentProxyIsNotHeldAgainstTheGenerator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPool(New("token", nil, 10), "http://proxy")
+		asked := time.Now()
+		answerEvery := func(gap time.Duration, times int) time.Duration {
+			for range times {
+				time.Sleep(gap)
+				p.put(new(conn), false)
+			}
+			return p.queuedSince(asked)
+		}
+		if paused, busy := answerEvery(2*time.Second, 1), answerEvery(silence/2, 6); paused != 0 || busy != 3*silence {
+			t.Errorf("in line for %v of a pause, and then for %v while it answered others", paused, busy)
+		}
+	})
 }
