@@ -64,7 +64,7 @@ type Refusals struct {
 
 // Outage is the shelves that have stopped for one cause.
 type Outage struct {
-	// Cause is cut_off, old_disks, unsure_disk, no_quorum, no_permit, no_partner, no_leader, recovering or restoring.
+	// Cause is cut_off, minority, old_disks, unsure_disk, no_quorum, no_permit, no_partner, no_leader, recovering or restoring.
 	// It may also be second_cluster, which has no groups.
 	Cause  string   `json:"cause"`
 	Groups []uint32 `json:"groups"` // shelves, and 0 for the atlas

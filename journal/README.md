@@ -147,6 +147,7 @@ These three were written after the fact.
 | [releases](releases.md) | how packages are built, and which runs the README quotes |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
+| [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
 | [witnesses](witnesses.md) | how a group whose disks all went back comes to stop |
 
 ## Decisions without a file

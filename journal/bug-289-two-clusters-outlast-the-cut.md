@@ -1,6 +1,6 @@
 # Bug 289: two sides that have removed each other both run on after the cut ends
 
-State: open
+State: fixed
 
 Found by: an attempt to break the fix of [bug 272](bug-272-advice-to-a-cut-off-minority.md)
 
@@ -8,7 +8,9 @@ Found by: an attempt to break the fix of [bug 272](bug-272-advice-to-a-cut-off-m
 
 **Cause.** A proxy learns of its removal by dialing one that it takes for a member. Nobody dials a removed proxy for a link, or believes one.
 
-**Why it stays open.** One side would have to exit on the word of proxies that it has removed. A thief with their disks can run the real program and the same commands, and so say all that they can. Any such rule lets her stop the only cluster, and removal is the defence against a stolen disk. The rules that were weighed:
+**Fix.** The split is prevented: [only most of the roll goes on](one-cluster.md). The rest of this page is from before that. It shows why a split cannot be mended afterwards.
+
+**Why it first stayed open.** One side would have to exit on the word of proxies that it has removed. A thief with their disks can run the real program and the same commands, and so say all that they can. Any such rule lets her stop the only cluster, and removal is the defence against a stolen disk. The rules that were weighed:
 - *Dial the removed, and obey as now.* Both sides may exit.
 - *The higher generation wins.* Two removed disks and `recover-atlas --data` stop a healthy cluster.
 - *The lower generation wins, or the side with most of the old voters.* The disks whose loss called for the recovery stop the recovered cluster.
@@ -40,8 +42,7 @@ The advice on the atlas, the command's help and the documents demand that those 
 **What remains.** A shelf that is recovered during the cut, with `--assume-stopped`, or at a proxy that has not met the other side in the last minute. A proxy of the recovered side takes 5 s for each removed proxy until it first meets one that runs, and longer for those that are silent.
 Also, neither side hears of the other's revocations and deploys.
 
-**Test.** `TestOneOfTwoSidesThatRemovedEachOtherExits` is expected to fail. `TestARemovedKeyRaisesAnAlarmAndStopsNobody` holds the alarm, and what no cure may give up.
-`TestNoShelfIsRecoveredBesideASecondCluster` plays the first case on real proxies. With the refusal taken out, the recovery went through and a read missed a confirmed write.
+**Test.** `TestOnlyTheSideWithMostOfTheRollGoesOn`, and on real proxies `TestAMinorityGoesOnOnlyAsANewCluster`, which plays the first case. `TestARemovedKeyRaisesAnAlarmAndStopsNobody` holds the alarm.
 Also `TestASecondClusterIsShownAndBarsARecoveryUnlessOverridden` and `TestBothSidesOfASplitKnowOfTheOtherForAWhile`.
 
 **Cost.** After a recovery of the atlas, one attempt to connect every 5 s from each proxy, for good, to the addresses of removed proxies, and two while the alarm lasts. Protocol: a dialer's hello may say "removed". The status has one more cause.

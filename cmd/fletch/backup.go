@@ -40,10 +40,7 @@ for one uncompressed copy in its temporary folder. See docs/backup.md.`,
 	cmd.Flags().BoolVar(&options.Secrets, "secrets", false, "include the secrets with which messages to endpoints are signed")
 	cmd.Flags().DurationVar(&options.Patience, "patience", 20*time.Second, "how long a shelf may keep the backup waiting before that starts again")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		if backup.NamesImport(args[0]) {
-			return fmt.Errorf("%s would be taken for a file to import; a backup is a folder, so give it another name", args[0])
-		}
-		dest, err := backup.Open(args[0])
+		dest, err := openDestination(args[0])
 		if err != nil {
 			return err
 		}
@@ -64,6 +61,14 @@ for one uncompressed copy in its temporary folder. See docs/backup.md.`,
 		return out.line(summarize(m), "%s are in %v: %s, in %v.", describeContents(m), dest, humanize.IBytes(uint64(m.Bytes)), time.Since(began).Round(100*time.Millisecond))
 	})
 	return cmd
+}
+
+// openDestination finds where a new backup goes.
+func openDestination(location string) (backup.Store, error) {
+	if backup.NamesImport(location) {
+		return nil, fmt.Errorf("%s would be taken for a file to import; a backup is a folder, so give it another name", location)
+	}
+	return backup.Open(location)
 }
 
 // backupSummary is a manifest without its setup, which may have secrets.

@@ -20,10 +20,9 @@ func newRecoverAtlas() *cobra.Command {
 newest copy that any proxy has, and no object is touched.
 
 Every proxy must answer. Those that never will must be named, and are removed from the
-cluster: their disks can then no longer help a stranded shelf. If they are only cut off,
-they go on as a second cluster until the cut ends, and then exit. But if they have
-removed or replaced this side meanwhile, both clusters run on. So see that they are off,
-and never start them on their disks again.`,
+cluster: their disks can then no longer help a stranded shelf, so see that they are off.
+Those that answer must be most of the cluster. Fewer can only found a new one: see
+"fletch salvage".`,
 		Example: `  fletch recover-atlas
   fletch recover-atlas --assume-stopped tokyo-1,tokyo-2,seoul-3`,
 		Args: cobra.NoArgs,

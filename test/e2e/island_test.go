@@ -96,7 +96,7 @@ func behindMostProxies(t *testing.T) (c *cluster, behind *dev.Process, heal func
 		if got := send(t, made.Secret, "GET", behind.URL+"/v1/caller", ""); got.status == http.StatusUnauthorized {
 			t.Errorf("a good token gets 401: %s", got.Detail)
 		}
-	} else if client.OutcomeOf(err) != client.Unknown {
+	} else if outcome := client.OutcomeOf(err); outcome != client.Unknown && outcome != client.Refused { // by now they know that they are few
 		t.Fatal(err)
 	}
 	return c, behind, func() error { return c.Heal(within(t), few...) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -15,8 +16,8 @@ func addJoinToken(name string) atlas.Command {
 }
 
 // afterTheLossOfALargeRegion has four proxies of eight left, in Tokyo and Seoul.
-func afterTheLossOfALargeRegion(t *testing.T) *story.Stage {
-	s := story.Sized(t, 3, 2)
+func afterTheLossOfALargeRegion(t *testing.T, version format.Version) *story.Stage {
+	s := story.SizedAt(t, version, 3, 2)
 	s.Add("osaka")
 	s.Add("osaka")
 	s.MustSettle()
@@ -31,7 +32,7 @@ func afterTheLossOfALargeRegion(t *testing.T) *story.Stage {
 func TestARegionThatHadHalfOfTheProxiesCanBeReplaced(t *testing.T) {
 	t.Parallel()
 	const at = "seoul-1"
-	s := afterTheLossOfALargeRegion(t)
+	s := afterTheLossOfALargeRegion(t, minoritiesGoOn)
 	if v := s.Command(at, addJoinToken("join")); v.Status != object.Succeeded {
 		t.Fatal(v.Detail)
 	}
@@ -46,6 +47,21 @@ func TestARegionThatHadHalfOfTheProxiesCanBeReplaced(t *testing.T) {
 	} {
 		if v := s.Command(at, c); v.Status != object.TimedOut || !strings.Contains(v.Detail, "osaka-1") {
 			t.Errorf("command %d ended with %v, and should wait for most proxies: %s", i, v.Status, v.Detail)
+		}
+	}
+	newcomer := s.Add("frankfurt")
+	s.Add("frankfurt")
+	s.MustSettle()
+	s.Expect(at, s.Create(newcomer.Name), "0")
+}
+
+func TestTheLossOfARegionThatHadHalfOfTheProxiesLeavesMostVotes(t *testing.T) {
+	t.Parallel()
+	const at = "seoul-1"
+	s := afterTheLossOfALargeRegion(t, format.Newest)
+	for i, c := range []atlas.Command{addJoinToken("join"), {RevokeToken: "join"}, {Remove: "osaka-4"}} {
+		if v := s.Command(at, c); v.Status != object.Succeeded {
+			t.Errorf("command %d: %s", i, v.Detail)
 		}
 	}
 	newcomer := s.Add("frankfurt")

@@ -197,16 +197,19 @@ func TestAMinorityConfirmsNoLossOfRightsHoweverLongItIsCutOff(t *testing.T) {
 		{RemoveIssuer: "partner"},
 		{PutEndpoint: &atlas.EndpointChange{Name: "mail", URL: "https://mail.example.net", Secret: []byte("new")}},
 		{RemoveEndpoint: "mail"},
-		{Remove: rest[0].Name, Force: true},
 	} {
 		if v := s.Command(island[0].Name, c); v.Status != object.TimedOut || !strings.Contains(v.Detail, rest[1].Name) {
 			t.Errorf("command %d ended with %v, and should name those that it waits for: %s", i, v.Status, v.Detail)
 		}
 	}
-	for _, m := range rest[1:] {
-		s.Command(island[0].Name, atlas.Command{Remove: m.Name, Force: true})
+	for _, m := range rest {
+		if v := s.Command(island[0].Name, atlas.Command{Remove: m.Name, Force: true}); v.Status != object.Invalid {
+			t.Errorf("the removal of %s ended with %v: %s", m, v.Status, v.Detail)
+		}
 	}
-	mustBeInForce(t, s.Command(island[0].Name, atlas.Command{RevokeToken: "leaked"}))
+	if v := s.Command(island[0].Name, atlas.Command{RevokeToken: "leaked"}); v.Status != object.TimedOut {
+		t.Errorf("after those attempts, a revocation ends with %v", v.Status)
+	}
 }
 
 func TestARevocationIsConfirmedAfterMostProxiesHaveDiedOneByOne(t *testing.T) {
@@ -241,7 +244,7 @@ func TestAfterAPowerCutNobodyWaitsForAProxyThatNeverStarted(t *testing.T) {
 // The atlas's two voters are one proxy that is up and one that is leaving.
 func TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk(t *testing.T) {
 	t.Parallel()
-	s, hash := story.Sized(t, 3, 2), []byte("hash")
+	s, hash := story.SizedAt(t, minoritiesGoOn, 3, 2), []byte("hash")
 	up, leaving := s.Machine("tokyo-1"), s.Machine("seoul-1")
 	must := func(v node.CommandResult) {
 		t.Helper()

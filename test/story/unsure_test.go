@@ -153,7 +153,7 @@ func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
 	}
 }
 
-// After a power cut only the atlas's five voters return, of fifteen proxies. They might be voters of the past, on restored disks.
+// After a power cut only the atlas's five voters and three others return, of fifteen proxies. They might be voters of the past, on restored disks.
 func TestTheStatusLeadsOutOfAWaitForMostProxies(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		for _, m := range s.Machines() {
@@ -161,6 +161,11 @@ func TestTheStatusLeadsOutOfAWaitForMostProxies(t *testing.T) {
 		}
 		for _, id := range s.Atlas().Voters {
 			s.MachineOf(id).Restart()
+		}
+		for _, m := range s.Machines() {
+			if len(running(s)) < 8 {
+				m.Restart()
+			}
 		}
 		s.Advance(20 * time.Second)
 		first := findOutages(s)[0]

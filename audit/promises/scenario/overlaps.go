@@ -148,10 +148,11 @@ func joinsAfterRecovery(r *Run) { joinsAroundRecovery(r, false) }
 func joinsDuringRecovery(r *Run) { joinsAroundRecovery(r, true) }
 
 func joinsAroundRecovery(r *Run, early bool) {
-	c := r.start(size(3, 2))
+	c := r.start(size(5, 3))
 	c.spread(3)
-	status := c.status()
-	dead := c.Named(status.AtlasVoters...)[:4]
+	status, founders := c.status(), len(c.All())
+	dead := c.Named(status.Shelves[0].Voters...)[:4]
+	dead = append(dead, rig.Without(c.atlasMajority(), dead...)...) // seven at most, so most of the roll is left
 	rig.Kill(dead...)
 	for _, p := range dead {
 		p.Forget()
@@ -164,7 +165,7 @@ func joinsAroundRecovery(r *Run, early bool) {
 		for _, region := range rig.Regions[3:5] {
 			c.Add(region).Seed = via
 		}
-		c.startAll(c.All()[6:]...)
+		c.startAll(c.All()[founders:]...)
 	}
 	r.need(r.until(patience, func() bool {
 		code, said = c.Command(nil, "recover-atlas", "--data", via.Data, "--assume-stopped", strings.Join(rig.Names(dead), ","))

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "9745177619535bd6"
+const goldenDigest = "ae4bd2800d2cd7d2"

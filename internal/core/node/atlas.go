@@ -77,7 +77,7 @@ func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 
 // leadsAtlas reports whether no other proxy can have a newer atlas, if clocks run.
 func (r *replicaSet) leadsAtlas() bool {
-	return r.atlas != nil && r.atlas.group.Leased() && r.env.View.Version >= r.atlas.machine.Atlas.Version
+	return r.atlas != nil && r.atlas.group.Leased() && r.env.View.Version >= r.atlas.machine.Atlas.Version && r.backing.holds()
 }
 
 // bootstrapLeader is who leads an atlas from before atlas.FirstReplicated, or 0 if that is not known here.

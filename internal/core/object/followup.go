@@ -165,3 +165,16 @@ const ReservedPrefix = "~"
 
 // Reserved reports whether a key is one of Fletch's own.
 func (k Key) Reserved() bool { return strings.HasPrefix(string(k), ReservedPrefix) }
+
+// FailCalls returns some follow-ups with their calls marked as failed, for when entries are lost. One of those
+// may have been a call's run, while its effects live on in another shelf. A message may be sent twice anyhow.
+func FailCalls(followUps []*FollowUp, why string) []*FollowUp {
+	marked := slices.Clone(followUps)
+	for i, f := range marked {
+		if f.Call != nil {
+			marked[i] = new(*f)
+			marked[i].Progress = Progress{Tries: f.Progress.Tries, Error: why, Failed: true}
+		}
+	}
+	return marked
+}

@@ -1352,7 +1352,7 @@ components:
             additionalProperties: false
             required: [cause, groups, problem, advice]
             properties:
-              cause: {type: string, enum: [cut_off, old_disks, unsure_disk, no_quorum, no_permit, no_partner, no_leader, recovering, restoring, second_cluster]}
+              cause: {type: string, enum: [cut_off, minority, old_disks, unsure_disk, no_quorum, no_permit, no_partner, no_leader, recovering, restoring, second_cluster]}
               groups: {type: array, items: {type: integer}, description: "Shelves, and 0 for the atlas."}
               problem: {type: string}
               advice: {type: string, description: "What to do, and when the commands are safe to run."}

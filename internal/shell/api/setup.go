@@ -22,7 +22,7 @@ import (
 // checkRoom refuses a command that would add to a setup which is full. That is half of a restore's request,
 // and the other half has room for the last addition, however many of its bytes need an escape.
 func checkRoom(a *atlas.Atlas, c *atlas.Command) *problem {
-	if a.AddsToSetup(c) && encodedSize(describeSetup(a.Setup(), true)) >= atlas.FullSetup {
+	if a.AddsToSetup(c) && encodedSize(DescribeSetup(a.Setup(), true)) >= atlas.FullSetup {
 		return invalid.because("%v", atlas.ErrFullSetup)
 	}
 	return nil
@@ -37,7 +37,7 @@ func checkRoomForBackup(a *atlas.Atlas, backup *atlas.Setup) *problem {
 	if err != nil {
 		return invalid.because("%v", err)
 	}
-	if size := encodedSize(describeSetup(both, true)); size > atlas.LargestSetup {
+	if size := encodedSize(DescribeSetup(both, true)); size > atlas.LargestSetup {
 		return invalid.because("%v", atlas.TooLargeWithBackup(size))
 	}
 	return nil
@@ -49,7 +49,8 @@ func encodedSize(part any) int {
 	return len(encoded)
 }
 
-func describeSetup(s atlas.Setup, secrets bool) client.Setup {
+// DescribeSetup gives a setup the form that a backup has.
+func DescribeSetup(s atlas.Setup, secrets bool) client.Setup {
 	described := client.Setup{Origins: s.CORS.Origins}
 	for _, m := range s.Modules {
 		described.Modules = append(described.Modules, client.ModuleSource{Module: client.Module{Name: m.Name, Version: m.Version}, Source: m.Source})

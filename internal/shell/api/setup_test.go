@@ -17,7 +17,7 @@ func TestABackupWithSecretsHasThoseThatWereReplaced(t *testing.T) {
 		Name: "bank", URL: "https://bank.example", Secret: secret(3),
 		Former: []atlas.FormerSecret{{Secret: secret(1), Until: 1_800_000_000_001}, {Secret: secret(2), Until: 1_800_000_000_002}},
 	}}}
-	encoded, err := json.Marshal(describeSetup(setup, true))
+	encoded, err := json.Marshal(DescribeSetup(setup, true))
 	must(t, err)
 	var sent client.Setup
 	must(t, json.Unmarshal(encoded, &sent))
@@ -25,7 +25,7 @@ func TestABackupWithSecretsHasThoseThatWereReplaced(t *testing.T) {
 	if p != nil || !reflect.DeepEqual(restored.Endpoints, setup.Endpoints) {
 		t.Fatalf("%s is restored as %+v, with the problem %v", encoded, restored, p)
 	}
-	if encoded, _ := json.Marshal(describeSetup(setup, false)); bytes.Contains(encoded, []byte(secretPrefix)) {
+	if encoded, _ := json.Marshal(DescribeSetup(setup, false)); bytes.Contains(encoded, []byte(secretPrefix)) {
 		t.Errorf("a backup without secrets has %s", encoded)
 	}
 	own := &atlas.Atlas{Endpoints: []atlas.Endpoint{{Name: "bank", URL: "https://bank.example", Secret: secret(3)}}}

@@ -79,7 +79,7 @@ func (s *Survey) cover(groups []object.ShelfID, ask Ask) {
 		return !slices.Contains(groups, id) && !slices.Contains(s.groups, id)
 	})
 	s.askVoters(ask)
-	if s.quorum(theAtlas) != "" {
+	if s.quorum(theAtlas) != "" || s.outnumbered {
 		s.groups = inUse
 		s.askNew(s.members(), ask)
 		s.askVoters(ask)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // alarmLog notes whether a second cluster has been logged.
@@ -64,19 +63,5 @@ func TestBothSidesOfASplitKnowOfTheOtherForAWhile(t *testing.T) {
 	}
 	if old := (splitAlarm{other: 2, heard: time.Now().Add(-splitAlarmLasts - time.Second)}); old.raisedBy() != 0 {
 		t.Error("the alarm does not end")
-	}
-}
-
-// To pass both this test and TestARemovedKeyRaisesAnAlarmAndStopsNobody, a proxy needs some evidence that a thief cannot have.
-func TestOneOfTwoSidesThatRemovedEachOtherExits(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, 289, `both sides run on`) {
-		return
-	}
-	recovered, other := meetAfterASplit(t)
-	if recovered.toldToExit() {
-		t.Error("the side that recovered the atlas exits")
-	} else if !other.toldToExit() {
-		t.Error("both sides run on")
 	}
 }

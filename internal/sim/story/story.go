@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -264,7 +265,13 @@ func Ignore(node.Answer) {}
 
 // Sized starts a cluster with some number of regions, and of proxies in each.
 func Sized(t *testing.T, regions, proxies int) *Stage {
-	c, err := sim.Start(sim.Options{Seed: *seed, Regions: regions, Proxies: proxies, Settings: atlas.DefaultSettings()})
+	return SizedAt(t, format.Newest, regions, proxies)
+}
+
+// SizedAt is Sized for a cluster that stays at some cluster version.
+func SizedAt(t *testing.T, version format.Version, regions, proxies int) *Stage {
+	build := format.Range{Oldest: format.Oldest, Newest: version}
+	c, err := sim.Start(sim.Options{Seed: *seed, Regions: regions, Proxies: proxies, Settings: atlas.DefaultSettings(), Build: build})
 	if err != nil {
 		t.Fatal(err)
 	}

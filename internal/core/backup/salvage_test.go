@@ -1,0 +1,41 @@
+package backup_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+func onePage(entries ...backup.Entry) backup.Reader {
+	return func() (*backup.Page, error) {
+		page := &backup.Page{Entries: entries}
+		entries = nil
+		return page, nil
+	}
+}
+
+func TestASalvageKeepsWhatIsLeftAndNamesWhatIsNot(t *testing.T) {
+	var whole backup.Whole
+	whole.Add(&backup.Summary{Buckets: []backup.BucketCopy{{ID: object.Key("gone").Bucket(), Rank: 1}}})
+	call, message := &object.FollowUp{Call: &object.Call{}}, &object.FollowUp{Message: &object.Message{}}
+	parts := []backup.Reader{
+		onePage(
+			backup.Entry{Key: "deleted", Rank: 1, Value: []byte("old")},
+			backup.Entry{Key: "gone", Name: true, Rank: 1},
+			backup.Entry{Key: "moved", Rank: 3, Value: []byte("old")}),
+		onePage(
+			backup.Entry{Key: "deleted", Rank: 3},
+			backup.Entry{Key: "moved", Rank: 5, Value: []byte("new"), FollowUps: []*object.FollowUp{call, message}}),
+	}
+	var kept []backup.Entry
+	var lost []object.Key
+	err := whole.MergeSalvaged(parts, func(e *backup.Entry) error { kept = append(kept, *e); return nil }, func(key object.Key) { lost = append(lost, key) })
+	if err != nil || len(kept) != 1 || string(kept[0].Value) != "new" || !slices.Equal(lost, []object.Key{"gone"}) {
+		t.Fatalf("it keeps %+v, and calls %v lost: %v", kept, lost, err)
+	}
+	if pending := kept[0].FollowUps; !pending[0].Progress.Failed || pending[1].Progress.Failed {
+		t.Errorf("the call is %+v, and the message %+v", pending[0].Progress, pending[1].Progress)
+	}
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/controller"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// backing tells the atlas's leader whether most of the roll are in touch with it. If not, they may recover
+// the atlas without its voters, so it must vouch for nothing: see atlas/votes.go.
+//
+// A recovery begins with atlasPollTime in which those that it gives up are silent. That is as long as
+// the backing and the last lease that it allows last together.
+type backing struct {
+	env     *env.Env
+	heardAt []time.Duration // by proxy
+	until   time.Duration
+}
+
+func (b *backing) hear(from object.ProxyID) {
+	for int(from) >= len(b.heardAt) {
+		b.heardAt = append(b.heardAt, 0)
+	}
+	b.heardAt[from] = b.env.Now
+}
+
+// holds counts anew only once the last count is a tick old.
+func (b *backing) holds() bool {
+	const recount = 50 * time.Millisecond
+	now, view := b.env.Now, b.env.View
+	if !view.NeedsMost() || now < b.until {
+		return true
+	}
+	most := view.MostProxies(func(p *atlas.Proxy) bool {
+		return p.ID == b.env.Self || int(p.ID) < len(b.heardAt) && now+recount-b.heardAt[p.ID] < controller.AtlasLease
+	})
+	if most {
+		b.until = now + recount
+	}
+	return most
+}

@@ -1,0 +1,163 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/shell/api"
+)
+
+// maxLostNames bounds the names in a salvage's report.
+const maxLostNames = 20_000
+
+// ReadFolder reads the data folder of a proxy that has stopped.
+type ReadFolder func(dir string) (*atlas.Atlas, []replica.Saved, error)
+
+// Losses is what a salvage knows to be missing.
+type Losses struct {
+	// Shelves have no replica in any of the folders.
+	Shelves []object.ShelfID `json:"shelves"`
+	// Names were in use, and have no copy. Those whose bucket is lost too are in no list.
+	Names     []object.Key `json:"names"`
+	NameCount int          `json:"name_count"`
+}
+
+// salvage is the best replicas of the folders that have been read so far. Only one folder is in memory at a time.
+type salvage struct {
+	spool  *spool
+	newest *atlas.Atlas
+	best   map[object.ShelfID]*survivor
+}
+
+// survivor is a replica whose contents are in the spool.
+type survivor struct {
+	last    object.Mark
+	summary *backup.Summary
+	pages   []extent
+}
+
+// Salvage makes a backup of what some proxies' folders have, for a cluster that has lost most of its roll.
+// The backup has no tokens, since the rest of that cluster may still run, and nothing may be good for both.
+func Salvage(ctx context.Context, dirs []string, read ReadFolder, dest Store) (*Manifest, *Losses, error) {
+	if err := dest.Prepare(ctx); err != nil {
+		return nil, nil, err
+	}
+	spool, err := newSpool("")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer spool.close()
+	s := &salvage{spool: spool, best: map[object.ShelfID]*survivor{}}
+	for _, dir := range dirs {
+		a, replicas, err := read(dir)
+		if err == nil {
+			err = errors.Join(ctx.Err(), s.add(a, replicas))
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", dir, err)
+		}
+	}
+	if s.newest.Restoring() {
+		return nil, nil, errors.New("this cluster's own restore had not finished: restore that backup into a new cluster")
+	}
+	if err := dest.Claim(ctx); err != nil {
+		return nil, nil, err
+	}
+	return s.write(ctx, dest)
+}
+
+func (s *salvage) add(a *atlas.Atlas, replicas []replica.Saved) error {
+	if s.newest != nil && !bytes.Equal(a.Proxy(1).PublicKey, s.newest.Proxy(1).PublicKey) {
+		return errors.New("it belongs to another cluster than the folders before it")
+	}
+	if s.newest == nil || a.Version > s.newest.Version {
+		s.newest = a
+	}
+	for i := range replicas {
+		saved := &replicas[i]
+		id := object.ShelfID(saved.Group)
+		if id == 0 || saved.Snapshot == nil {
+			continue
+		}
+		last := object.Mark{Term: saved.Snapshot.Term, Index: saved.Snapshot.Index}
+		if n := len(saved.Entries); n > 0 {
+			last = object.Mark{Term: saved.Entries[n-1].Term, Index: saved.Entries[n-1].Index}
+		}
+		if best := s.best[id]; best != nil && best.last.Compare(last) >= 0 {
+			continue
+		}
+		part, err := backup.Salvaged(saved, a.Past)
+		if err != nil {
+			return err
+		}
+		s.best[id] = &survivor{last: last, summary: part.Summary()}
+		if s.best[id].pages, err = s.spoolPart(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *salvage) spoolPart(part *backup.Part) (pages []extent, err error) {
+	for from := 0; from < part.Summary().Entries; {
+		page := part.Page(from)
+		encoded, err := page.MarshalMsg(nil)
+		if err != nil {
+			return nil, err
+		}
+		at, err := s.spool.add(encoded)
+		if err != nil {
+			return nil, err
+		}
+		pages = append(pages, at)
+		from += len(page.Entries)
+	}
+	return pages, nil
+}
+
+func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, error) {
+	a, losses := s.newest, &Losses{Shelves: []object.ShelfID{}, Names: []object.Key{}}
+	for i := range a.Shelves {
+		switch shelf := &a.Shelves[i]; {
+		case shelf.Ended() && !shelf.Recovering():
+			delete(s.best, shelf.ID) // its objects have lived on elsewhere
+		case s.best[shelf.ID] == nil && shelf.State != atlas.Creating:
+			losses.Shelves = append(losses.Shelves, shelf.ID)
+		}
+	}
+	var whole backup.Whole
+	whole.Add(&backup.Summary{Highest: a.Restore.Floor, Used: a.Restore.Used})
+	var readers []backup.Reader
+	for _, id := range slices.Sorted(maps.Keys(s.best)) {
+		whole.Add(s.best[id].summary)
+		readers = append(readers, s.spool.reader(s.best[id].pages, newMeter(nil, "", 0)))
+	}
+	// Any ID of the old cluster may have run on a lost disk, and left its effects on one that is here.
+	whole.Used.Epoch = atlas.RestoredEpoch(backup.Floor(whole.Highest))
+	regions := slices.Concat(whole.Regions(), a.Restore.Regions)
+	for _, region := range a.Regions {
+		regions = append(regions, region.Name)
+	}
+	setup := a.Setup()
+	setup.Tokens = nil
+	w := newWriter(ctx, dest, &Manifest{At: time.UnixMilli(int64(a.Past)).UTC(), Shelves: len(readers), RestoreSpec: client.RestoreSpec{
+		ClusterVersion: int(a.Format.Required), HighestVersion: uint64(whole.Highest), UsedIDs: describeDates(whole.Used),
+		Regions: slices.Compact(slices.Sorted(slices.Values(regions))), Setup: api.DescribeSetup(setup, false),
+	}})
+	manifest, err := w.finish(whole.MergeSalvaged(readers, w.add, func(key object.Key) {
+		if losses.NameCount++; losses.NameCount <= maxLostNames {
+			losses.Names = append(losses.Names, key)
+		}
+	}))
+	return manifest, losses, err
+}
