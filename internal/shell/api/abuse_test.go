@@ -61,11 +61,7 @@ func TestACrowdAtTheThrottleDoesNotSilenceTheStreams(t *testing.T) {
 		address := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 32)
 		arrivals.Go(func() { _ = h.server.throttle.wait(caller{address: address, fresh: true}, handshakeCost, gone) })
 	}
-	waiting := func() int {
-		h.server.throttle.mu.Lock()
-		defer h.server.throttle.mu.Unlock()
-		return h.server.throttle.turns.Len()
-	}
+	waiting := h.server.throttle.waiting
 	for h.server.throttle.delays() < crowd*9/10 {
 		time.Sleep(time.Millisecond)
 	}

@@ -4,15 +4,14 @@ import (
 	"errors"
 	"io"
 	"net"
-	"strings"
 	"testing"
 	"time"
 )
 
 func TestUnreadAnswersMakeWayOnceTheyHaveHadTheirTime(t *testing.T) {
-	open := func() (*conn, net.Conn) {
+	open := func() (*connection, net.Conn) {
 		ours, theirs := net.Pipe()
-		return &conn{socket: socket{Conn: ours}, answering: true}, theirs
+		return &connection{socket: socket{Conn: ours}}, theirs
 	}
 	a, now := &answers{free: 100}, time.Now()
 	slow, client := open()
@@ -28,33 +27,12 @@ func TestUnreadAnswersMakeWayOnceTheyHaveHadTheirTime(t *testing.T) {
 	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the slow client's connection is still open: %v", err)
 	}
-	for _, c := range []*conn{slow, second, third} {
+	for _, c := range []*connection{slow, second, third} {
 		a.release(c)
 	}
 	if a.free != 100 {
 		t.Errorf("%d of 100 bytes are free in the end", a.free)
 	}
-}
-
-func TestAnAnswerWithoutRoomIsRefusedOnlyIfNothingHappened(t *testing.T) {
-	h := start(t, Config{Limits: Limits{AnswerBytes: 1 << 20}})
-	h.expect(h.send("PUT /v1/objects/a", `"`+strings.Repeat("x", 200<<10)+`"`), 200, "")
-	for range 20 {
-		h.expect(h.send("GET /v1/objects/a", ""), 200, "xxx")
-	}
-	hog := &conn{answering: true}
-	for !h.server.answers.admit(hog, forService, 1<<20, time.Now()) { // until the last answer has been released
-		time.Sleep(time.Millisecond)
-	}
-	h.server.answers.mu.Lock()
-	hog.unsent.since = time.Now().Add(time.Hour)
-	h.server.answers.mu.Unlock()
-	h.expect(h.send("GET /v1/objects/a", ""), 429, `"refused"`)
-	h.expect(h.send("POST /v1/txn", `{"get": ["a"]}`), 429, `"refused"`)
-	h.expect(h.send("POST /v1/txn", `{"get": ["a"], "put": {"b": 1}}`), 504, `"unknown"`)
-	h.expect(h.send("GET /v1/objects/b", ""), 200, "")
-	h.server.answers.release(hog)
-	h.expect(h.send("GET /v1/objects/a", ""), 200, "xxx")
 }
 
 func TestUsersAndStrangersLeaveRoomForOthersAnswers(t *testing.T) {
@@ -64,7 +42,7 @@ func TestUsersAndStrangersLeaveRoomForOthersAnswers(t *testing.T) {
 		most int
 	}{{forStranger, 1000}, {forUser, 3500}, {forService, 3500}} {
 		taken := 0
-		for a.admit(&conn{}, c.to, 10, now) {
+		for a.admit(&connection{}, c.to, 10, now) {
 			taken += 10
 		}
 		if taken > c.most || taken < c.most-50 {

@@ -69,11 +69,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 func (h *harness) await(t *testing.T, n int, s class) {
 	t.Helper()
-	eventually(t, fmt.Sprintf("%d connections had class %d", n, s), func() bool {
-		h.server.conns.mu.Lock()
-		defer h.server.conns.mu.Unlock()
-		return h.server.conns.queues[s].Len() == n
-	})
+	eventually(t, fmt.Sprintf("%d connections had class %d", n, s), func() bool { return h.server.conns.countOf(s) == n })
 }
 
 func selfSigned() (server, client *tls.Config) {
@@ -168,9 +164,8 @@ func TestAnUnreadBodyIsNeverTakenForARequest(t *testing.T) {
 func (h *harness) stall(t *testing.T, size int, credential string) *wire {
 	t.Helper()
 	free := func() int64 {
-		h.server.uploads.mu.Lock()
-		defer h.server.uploads.mu.Unlock()
-		return h.server.uploads.free
+		free, _ := h.server.uploads.usage()
+		return free
 	}
 	before := free()
 	opening := strings.Replace(head("PUT /v1/objects/a", fmt.Sprint("Content-Length: ", size)), adminSecret, credential, 1)
@@ -196,9 +191,8 @@ func TestAnAnnouncedLengthHoldsNoRoom(t *testing.T) {
 		h.dial(t).say(head("POST /v1/txn", fmt.Sprint("Content-Length: ", maxTxnBody)) + strings.Repeat(" ", smallBody))
 	}
 	eventually(t, "all the uploads were under way", func() bool {
-		h.server.uploads.mu.Lock()
-		defer h.server.uploads.mu.Unlock()
-		return h.server.uploads.arriving.Len() == stalled
+		_, arriving := h.server.uploads.usage()
+		return arriving == stalled
 	})
 	h.expect(h.send("PUT /v1/objects/b", strings.Repeat("1", 200_000)), 200, "")
 }

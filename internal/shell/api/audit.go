@@ -6,9 +6,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
-// act is a handler's own account of an admin's request, for the log. It never holds a secret.
-type act struct{ verb, subject string }
-
 // logAct writes one line for each request of an admin that only she may make, unless it is a GET.
 // It goes by the route, so that no handler can forget it. It leaves out the path, where a secret
 // may have been put by mistake.
@@ -20,6 +17,6 @@ func (s *Server) logAct(x *exchange, r *route, p *problem) {
 	if p != nil {
 		result = p.Code
 	}
-	s.config.Log.Info("command", "do", cmp.Or(x.act.verb, r.method+" "+r.pattern), "subject", x.act.subject,
+	s.config.Log.Info("command", "do", cmp.Or(x.command.act.verb, r.method+" "+r.pattern), "subject", x.command.act.subject,
 		"by", x.token.Name, "from", x.RemoteAddr().String(), "result", result)
 }

@@ -27,7 +27,7 @@ func TestNoCrowdOfUsersTakesTheRoomForLargeBodies(t *testing.T) {
 // Package admission: "Nothing that a client writes earns it a place".
 func TestAChunkedBodyEarnsNoPlaceAtTheDoor(t *testing.T) {
 	h := start(t, Config{})
-	h.fillDoor()
+	h.server.door.fill()
 	value := `"` + strings.Repeat("x", 4*smallBody) + `"`
 	h.knock("PUT /v1/objects/a", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(value), value))
 	plain := h.firstAtDoor()
@@ -35,4 +35,21 @@ func TestAChunkedBodyEarnsNoPlaceAtTheDoor(t *testing.T) {
 	if chunked := h.firstAtDoor(); chunked.Cost < plain.Cost {
 		t.Errorf("the same %d bytes cost %d with their length, and %d in a chunk", len(value), plain.Cost, chunked.Cost)
 	}
+}
+
+func TestAnAnswerWithoutRoomIsRefusedOnlyIfNothingHappened(t *testing.T) {
+	h := start(t, Config{Limits: Limits{AnswerBytes: 1 << 20}})
+	h.expect(h.send("PUT /v1/objects/a", `"`+strings.Repeat("x", 200<<10)+`"`), 200, "")
+	for range 20 {
+		h.expect(h.send("GET /v1/objects/a", ""), 200, "xxx")
+	}
+	eventually(t, "the last answer was released", func() bool { return h.server.answers.room() == 1<<20 })
+	hog := new(connection)
+	h.server.answers.admit(hog, forService, 1<<20, time.Now().Add(time.Hour)) // so that its grace never ends
+	h.expect(h.send("GET /v1/objects/a", ""), 429, `"refused"`)
+	h.expect(h.send("POST /v1/txn", `{"get": ["a"]}`), 429, `"refused"`)
+	h.expect(h.send("POST /v1/txn", `{"get": ["a"], "put": {"b": 1}}`), 504, `"unknown"`)
+	h.expect(h.send("GET /v1/objects/b", ""), 200, "")
+	h.server.answers.release(hog)
+	h.expect(h.send("GET /v1/objects/a", ""), 200, "xxx")
 }

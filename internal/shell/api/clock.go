@@ -14,10 +14,12 @@ import (
 // neither makes up IDs that others refuse nor honours expired tokens. It asks the
 // core about once a second, and counts on from there with the monotonic clock.
 type clock struct {
-	backend Backend
+	backend coreBackend
 	last    atomic.Pointer[reading]
 	asking  singleflight.Group
 }
+
+func newClock(backend coreBackend) *clock { return &clock{backend: backend} }
 
 type reading struct {
 	wall  object.Millis

@@ -11,7 +11,7 @@ import (
 
 // slowCore tells the time only when a test gives it one.
 type slowCore struct {
-	Backend
+	coreBackend
 	walls chan object.Millis
 }
 

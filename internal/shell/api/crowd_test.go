@@ -2,8 +2,6 @@ package api
 
 import (
 	"fmt"
-	"net"
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -13,113 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
-	"github.com/halden-market/fletch/internal/shell/users"
 )
-
-// lobby is a registry with no server, so that nothing happens but what a test does.
-type lobby struct {
-	t *testing.T
-	registry
-}
-
-func newLobby(t *testing.T, limit int) *lobby { return &lobby{t, registry{limit: limit}} }
-
-// stranger connects from a numbered address.
-func (l *lobby) stranger(address int) *conn {
-	l.t.Helper()
-	ours, _ := net.Pipe()
-	c := &conn{socket: socket{Conn: ours, account: account{closed: make(chan struct{})}}}
-	c.address = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(address >> 8), byte(address)}), 32)
-	if !l.admit(c) || l.count() > l.limit {
-		l.t.Fatalf("a connection was turned away, or %d are open", l.count())
-	}
-	return c
-}
-
-func (l *lobby) service(name string) *conn {
-	c := l.stranger(0)
-	l.claim(c, credential{token: &atlas.Token{Name: name}})
-	return c
-}
-
-func (l *lobby) user(name string, as class) *conn {
-	c := l.stranger(0)
-	l.claim(c, credential{&atlas.Token{Name: name}, new(users.Identity)})
-	l.move(c, as)
-	return c
-}
-
-// crowd opens some connections for each of some accounts.
-func (l *lobby) crowd(accounts, each int) {
-	for i := range accounts * each {
-		l.user(fmt.Sprint("bot", i%accounts), awake)
-	}
-}
-
-func (l *lobby) expectOpen(what string, conns ...*conn) {
-	l.t.Helper()
-	if slices.ContainsFunc(conns, func(c *conn) bool { return c.state.Load() == condemned }) {
-		l.t.Errorf("%s lost a connection", what)
-	}
-}
-
-func TestACrowdsConnectionsGiveWayToThoseWhoHaveFewer(t *testing.T) {
-	l := newLobby(t, 400)
-	regular := []*conn{l.user("ann", asleep), l.user("ann", streaming)}
-	var backend []*conn
-	for range 100 { // more than any one account has
-		backend = append(backend, l.service("backend"))
-	}
-	l.crowd(30, 16)
-	visitor := []*conn{l.user("bob", asleep), l.user("bob", streaming)}
-	arriving := l.stranger(1)
-	l.crowd(30, 16)
-	l.expectOpen("a shopper who was there", regular...)
-	l.expectOpen("a shopper who came later", visitor...)
-	l.expectOpen("a service", backend...)
-	l.expectOpen("a client that has yet to show its token", arriving)
-}
-
-func TestAnOperatorGetsInWhenEveryAccountHasOneConnection(t *testing.T) {
-	l := newLobby(t, 100)
-	l.crowd(200, 1)
-	operator := []*conn{l.service("admin"), l.service("admin"), l.service("admin")}
-	l.crowd(200, 1)
-	l.expectOpen("the operator", operator...)
-}
-
-func TestAmongOrdinaryShoppersTheLongestParkedConnectionGoes(t *testing.T) {
-	l := newLobby(t, 5)
-	gone := l.user("gone", asleep)
-	others := []*conn{l.user("ann", asleep), l.user("ann", awake), l.user("ann", streaming), l.user("bob", asleep)}
-	l.user("eve", awake)
-	l.expectOpen("a shopper who is still there", others...)
-	if gone.state.Load() != condemned {
-		t.Error("the longest parked connection is open")
-	}
-}
-
-func TestConnectionsWithoutATokenGiveWayByAddress(t *testing.T) {
-	l := newLobby(t, 80)
-	var shoppers []*conn
-	for i := range 30 {
-		shoppers = append(shoppers, l.user(fmt.Sprint(i), asleep), l.user(fmt.Sprint(i), streaming))
-	}
-	arriving := l.stranger(0)
-	for i := range 1000 {
-		l.stranger(1 + i%2)
-	}
-	l.expectOpen("a client at another address", arriving)
-	for i := range 1000 {
-		l.stranger(10 + i)
-	}
-	browser := []*conn{l.stranger(0), l.stranger(0)}
-	for i := range 10 {
-		l.stranger(2000 + i)
-	}
-	l.expectOpen("a browser that has just connected twice", browser...)
-	l.expectOpen("a shopper", shoppers...)
-}
 
 func TestACrowdsStreamsGiveWayToThoseWhoHaveFewer(t *testing.T) {
 	t.Parallel()

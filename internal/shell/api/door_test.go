@@ -8,9 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/admission"
-	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -176,54 +174,20 @@ func TestAPollIncludesARoundOfTheCore(t *testing.T) {
 	})
 }
 
-func TestACallerAsksForAPriorityInAHeader(t *testing.T) {
-	h := start(t, Config{})
-	h.expect(h.send("PUT /v1/objects/a", "1", "Fletch-Priority: urgent"), 400, "Fletch-Priority")
-	h.expectUntouched()
-	for i, name := range object.Priorities {
-		h.expect(h.send("PUT /v1/objects/a", "1", "Fletch-Priority: "+name), 200, "")
-		h.fake.mu.Lock()
-		got := h.fake.ops[i].Priority
-		h.fake.mu.Unlock()
-		if got.String() != name {
-			t.Errorf("%s was submitted as %s", name, got)
+// openapi.yaml: Fletch-Timeout is "the longest wait ... of which a full proxy spends at most half before it starts the request".
+// TestALongRoundOutlastsNoTimeout shows that behind the door. At the door no poll comes while a round lasts.
+func TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		const timeout, round = 200 * time.Millisecond, 5 * time.Second
+		l.door.awaitRound = func() { time.Sleep(round) }
+		l.arrive(flood, object.Normal, PerPoll)
+		go l.door.rang()
+		began := time.Now()
+		l.door.pass(admission.Claim{Priority: object.Normal, Caller: modest, Cost: admission.WriteCost}, timeout)
+		if waited := time.Since(began); waited > timeout+250*time.Millisecond {
+			t.Errorf("a request with a timeout of %v waited at the door for %v", timeout, waited)
 		}
-	}
-}
-
-func TestAProxyThatDivertsRefusesOperationsAndNothingElse(t *testing.T) {
-	h := start(t, Config{})
-	h.play(script{diverts: true})
-	for line, body := range map[string]string{
-		"GET /v1/objects/a": "", "PUT /v1/objects/a": "1", "DELETE /v1/objects/a": "",
-		"POST /v1/txn": `{"get":["a"]}`, "POST /v1/call/counter.add": `{"write":["a"]}`,
-	} {
-		answer := h.send(line, body)
-		if h.expect(answer, 503, node.Diverting); answer.Header.Get("Retry-After") != "0" || answer.problem.Outcome != client.Refused {
-			t.Errorf("%s is %s, and may be sent elsewhere after %s s", line, answer.problem.Outcome, answer.Header.Get("Retry-After"))
-		}
-	}
-	h.expectUntouched()
-	h.expect(h.send("GET /readyz", ""), 503, node.Diverting)
-	h.expect(h.send("GET /metrics", ""), 200, `fletch_refusals_total{priority="low",reason="diverted"} 1`)
-	for _, path := range []string{"/healthz", "/ca.pem", "/v1/status", "/v1/authority", "/v1/tokens", "/v1/objects", "/v1/where/a"} {
-		h.expect(h.send("GET "+path, ""), 200, "")
-	}
-	h.expect(h.send("PUT /v1/procedures/m", "def f(objects, args): pass", "Content-Type: text/plain"), 200, "")
-
-	h.play(script{})
-	h.expect(h.send("GET /readyz", ""), 200, "")
-	h.expect(h.send("PUT /v1/objects/a", "1"), 200, "")
-}
-
-func TestAClientThatKnowsOnlyAProxyThatDivertsIsServed(t *testing.T) {
-	h := start(t, Config{})
-	h.play(script{diverts: true})
-	_, err := h.client(adminSecret).Put(t.Context(), "a", 1)
-	must(t, err)
-	h.expect(h.send("GET /metrics", ""), 200, `fletch_refusals_total{priority="normal",reason="diverted"} 1`+"\n")
-
-	h.fillDoor()
-	h.knock("GET /v1/objects/a", "Fletch-Last-Resort: 1\r\n\r\n") // it waits like any other
-	h.firstAtDoor()
+		time.Sleep(round)
+		synctest.Wait()
+	})
 }

@@ -14,28 +14,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// fillDoor uses up the door's quotas, and keeps them from being renewed.
-func (h *harness) fillDoor() {
-	d := &h.server.door
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.alarm = &manualAlarm{}
-	for i := range d.doorway.entrances {
-		d.doorway.entrances[i].started = PerPoll
-	}
-}
-
 // knock sends a request's head and some more, and returns once it waits at the door.
 func (h *harness) knock(line, rest string) net.Conn {
-	d := &h.server.door
-	waiting := func() (count int) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		for i := range d.doorway.entrances {
-			count += d.doorway.entrances[i].line.Len()
-		}
-		return count
-	}
+	waiting := h.server.door.waiting
 	before := waiting()
 	c, err := net.Dial("tcp", h.addr)
 	must(h.t, err)
@@ -50,23 +31,16 @@ func (h *harness) knock(line, rest string) net.Conn {
 
 // firstAtDoor refuses the request whose turn it is, and tells what it had claimed.
 func (h *harness) firstAtDoor() admission.Claim {
-	d := &h.server.door
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for i := range d.doorway.entrances {
-		if line := &d.doorway.entrances[i].line; line.Len() > 0 {
-			first := line.Next()
-			first.Request <- Verdict{Refused: true}
-			return first.Claim
-		}
+	claim, _, found := h.server.door.tellFirst(Verdict{Refused: true})
+	if !found {
+		h.t.Fatal("nobody waits at the door")
 	}
-	h.t.Fatal("nobody waits at the door")
-	return admission.Claim{}
+	return claim
 }
 
 func TestAnAnnouncedLengthEarnsNoPlaceAtTheDoor(t *testing.T) {
 	h := start(t, Config{})
-	h.fillDoor()
+	h.server.door.fill()
 	h.knock("PUT /v1/objects/a", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", 1<<39, strings.Repeat(" ", 2*smallBody)))
 	if claim := h.firstAtDoor(); claim.Cost < admission.WriteCost {
 		t.Errorf("it costs %d", claim.Cost)
@@ -77,7 +51,7 @@ func TestAnEscapedNameEarnsNoPriorityAtTheDoor(t *testing.T) {
 	h := start(t, Config{})
 	h.expect(h.send("PUT /v1/procedures/m", "priority('export', 'low')\ndef export(objects, args): pass", "Content-Type: text/plain"), 200, "")
 	h.expect(h.send("POST /v1/call/m.%65xport", `{"write":["a"]}`), 200, "")
-	h.fillDoor()
+	h.server.door.fill()
 	h.knock("POST /v1/call/m.%65xport", "Content-Length: 2\r\n\r\n{}")
 	if claim := h.firstAtDoor(); claim.Priority != object.Low {
 		t.Errorf("its priority is %v", claim.Priority)
@@ -92,7 +66,7 @@ func TestTheBodyOfARefusedRequestIsNotTakenForTheNext(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := start(t, Config{})
-			h.fillDoor()
+			h.server.door.fill()
 			c := h.knock("PUT /v1/objects/a", rest)
 			h.firstAtDoor()
 			answers := bufio.NewReader(c)

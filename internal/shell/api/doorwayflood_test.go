@@ -21,3 +21,27 @@ func TestAFloodHoldsNoRefusalBackForEver(t *testing.T) {
 		t.Errorf("after %v, request %d is still untold", v.now, first)
 	}
 }
+
+// A crowd comes a little faster than it can be refused, for a minute. Each request has the default timeout.
+func TestAFloodHoldsNoRefusalBackPastItsTimeout(t *testing.T) {
+	const poll = 50 * time.Millisecond
+	v := &visitors{t: t}
+	var came []time.Duration
+	for v.now < time.Minute {
+		v.arrive(object.Low, refusalsPerPoll*5/4)
+		for len(came) < len(v.told) {
+			came = append(came, v.now)
+		}
+		v.poll(poll)
+	}
+	late, longest := 0, time.Duration(0)
+	for request, told := range v.told {
+		if waited := v.now - came[request]; !told && waited > defaultTimeout+time.Second {
+			late++
+			longest = max(longest, waited)
+		}
+	}
+	if late > 0 {
+		t.Errorf("%d requests with a timeout of %v are still unanswered after it, the oldest after %v", late, defaultTimeout, longest)
+	}
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -62,3 +63,5 @@ func appendCallAnswer(b []byte, op *object.Operation, outcome *object.Outcome) [
 	}
 	return append(b, '}')
 }
+
+func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

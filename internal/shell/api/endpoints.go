@@ -17,7 +17,7 @@ const (
 	longestSecret  = 64
 )
 
-func (s *adminHandlers) listEndpoints(x *exchange) *problem {
+func (s *adminHandlers) listEndpoints(x *adminRequest) *problem {
 	endpoints := []client.Endpoint{}
 	for _, e := range s.backend.Atlas().Endpoints {
 		endpoints = append(endpoints, client.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA})
@@ -25,7 +25,7 @@ func (s *adminHandlers) listEndpoints(x *exchange) *problem {
 	return x.answerWith(map[string]any{"endpoints": endpoints})
 }
 
-func (s *adminHandlers) putEndpoint(x *exchange) *problem {
+func (s *adminHandlers) putEndpoint(x *adminRequest) *problem {
 	var spec client.Endpoint
 	if p := s.readSpec(x, &spec); p != nil {
 		return p
@@ -81,7 +81,7 @@ func decodeSecret(text string) ([]byte, *problem) {
 	return secret, nil
 }
 
-func (s *adminHandlers) removeEndpoint(x *exchange) *problem {
+func (s *adminHandlers) removeEndpoint(x *adminRequest) *problem {
 	name := x.name()
 	return s.change(x, atlas.Command{RemoveEndpoint: name}, "remove endpoint", name, "there is now no endpoint named %s")
 }

@@ -5,9 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/node"
@@ -17,7 +14,7 @@ import (
 // followUpStates are in the order of node.FollowUpState.
 var followUpStates = []client.FollowUpState{client.Pending, client.Late, client.Failed}
 
-func (s *objectHandlers) listFollowUps(x *exchange) *problem {
+func (s *adminHandlers) listFollowUps(x *adminRequest) *problem {
 	query, p := parseFollowUpQuery(x)
 	if p != nil {
 		return p
@@ -44,7 +41,7 @@ func (s *objectHandlers) listFollowUps(x *exchange) *problem {
 	return x.answerWith(page)
 }
 
-func parseFollowUpQuery(x *exchange) (q node.FollowUpQuery, p *problem) {
+func parseFollowUpQuery(x *adminRequest) (q node.FollowUpQuery, p *problem) {
 	state := slices.Index(followUpStates, cmp.Or(client.FollowUpState(x.query("state")), client.Pending))
 	limit, err := strconv.Atoi(cmp.Or(x.query("limit"), "100"))
 	switch {
@@ -68,7 +65,7 @@ func parseFollowUpID(text string) (object.OpID, *problem) {
 	return id, nil
 }
 
-func (s *objectHandlers) followUpOutcome(x *exchange) *problem {
+func (s *adminHandlers) followUpOutcome(x *adminRequest) *problem {
 	id, p := parseFollowUpID(x.name())
 	if p != nil {
 		return p
@@ -78,7 +75,7 @@ func (s *objectHandlers) followUpOutcome(x *exchange) *problem {
 		return invalid.because("give the call's first key as ?key=: %v", err)
 	}
 	x.readOnly = true
-	x.beginOperation()
+	x.connection.beginOperation()
 	outcome := s.backend.Outcome(id, key, x.timeout).Outcome
 	switch {
 	case outcome.Status == object.NoProcedure:
@@ -96,16 +93,16 @@ func (s *objectHandlers) followUpOutcome(x *exchange) *problem {
 	return x.answerWith(answer)
 }
 
-func (s *objectHandlers) retryFollowUp(x *exchange) *problem {
+func (s *adminHandlers) retryFollowUp(x *adminRequest) *problem {
 	return s.step(x, object.RetryFollowUp, "retry follow-up")
 }
 
-func (s *objectHandlers) dropFollowUp(x *exchange) *problem {
+func (s *adminHandlers) dropFollowUp(x *adminRequest) *problem {
 	return s.step(x, object.DropFollowUp, "drop follow-up")
 }
 
 // step is a write of the carrier like any other, with an ID and a receipt, but it leaves the carrier's version as it is.
-func (s *objectHandlers) step(x *exchange, action object.Action, verb string) *problem {
+func (s *adminHandlers) step(x *adminRequest, action object.Action, verb string) *problem {
 	id, p := parseFollowUpID(x.name())
 	if p != nil {
 		return p
@@ -116,70 +113,8 @@ func (s *objectHandlers) step(x *exchange, action object.Action, verb string) *p
 		return invalid.because("give the carrier that the listing shows, as ?carrier=")
 	}
 	op := &object.Operation{Keys: []object.Key{object.Key(carrier)}, Writes: 1, Step: &object.Step{Action: action, FollowUp: id}}
-	if _, p := s.submit(x, op, conditionFailed); p != nil {
+	if _, p := s.objects.submit(x.operationRequest, op, conditionFailed); p != nil {
 		return p
 	}
-	x.answer([]byte(`{"ok":true}`))
-	return nil
-}
-
-// DescribeFollowUp puts a follow-up into the words of the API.
-func DescribeFollowUp(f *object.FollowUp) client.FollowUp {
-	described := client.FollowUp{
-		ID: f.ID.String(), Due: time.UnixMilli(int64(f.Due())).UTC(),
-		Failed: f.Progress.Failed, Tries: int(f.Progress.Tries), Error: f.Progress.Error,
-	}
-	if f.Progress.Tries > 0 && f.Progress.RetryAt != 0 && !f.Progress.Failed {
-		described.RetryAt = time.UnixMilli(int64(f.Progress.RetryAt)).UTC()
-	}
-	if f.Message != nil {
-		described.Endpoint = f.Message.Endpoint
-		described.Value = orNil(f.Message.Value)
-		return described
-	}
-	described.Procedure = f.Call.Module + "." + f.Call.Function
-	described.Args = orNil(f.Call.Args)
-	described.Allowance = int(f.Allowance)
-	for i, key := range f.Keys {
-		if i < int(f.Writes) {
-			described.Write = append(described.Write, string(key))
-		} else {
-			described.Read = append(described.Read, string(key))
-		}
-	}
-	return described
-}
-
-// orNil keeps an empty text, which is no JSON, out of an answer.
-func orNil(value []byte) []byte {
-	if len(value) == 0 {
-		return nil
-	}
-	return value
-}
-
-func describeContext(outcome *object.Outcome) (described client.CallContext) {
-	if outcome.Context == nil {
-		return described
-	}
-	described = client.CallContext{Now: int64(outcome.Context.Now), Region: outcome.Context.Region}
-	for _, f := range outcome.FollowUps {
-		described.FollowUps = append(described.FollowUps, DescribeFollowUp(f))
-	}
-	return described
-}
-
-// showsContext reports whether an answer tells of its procedure's ctx. The arguments of
-// follow-ups may come from objects that a user cannot read.
-func showsContext(op *object.Operation, outcome *object.Outcome) bool {
-	return outcome.Context != nil && op.User == nil
-}
-
-// appendContext adds its members to an object that has some, and is still open.
-func appendContext(b []byte, outcome *object.Outcome) []byte {
-	members, err := json.Marshal(describeContext(outcome))
-	if err != nil || len(members) <= len("{}") {
-		return b
-	}
-	return append(append(b, ','), members[1:len(members)-1]...)
+	return x.answerWith(map[string]bool{"ok": true})
 }

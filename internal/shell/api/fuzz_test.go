@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -26,7 +27,10 @@ func (t *tape) SetReadDeadline(time.Time) error  { return nil }
 func (t *tape) SetWriteDeadline(time.Time) error { return nil }
 
 func (t *tape) play(s *Server) {
-	c := &conn{socket: socket{Conn: t, account: account{throttle: &s.throttle, credit: time.Hour}}}
+	c := new(conn)
+	c.open(t, netip.Prefix{}, &s.throttle)
+	c.socket.stopTiming()
+	c.socket.credit = time.Hour
 	c.Conn = &c.socket
 	_ = s.http.ServeConn(c)
 }

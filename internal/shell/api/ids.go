@@ -35,37 +35,8 @@ func (id operationID) String() string {
 	return id.OpID.String() + "." + strconv.FormatUint(uint64(id.epoch), 10)
 }
 
-// givenID is the ID that the client has sent. A blank one is an error, since its sender believes that she may retry.
-func (x *exchange) givenID() (id operationID, given bool, p *problem) {
-	texts := x.Request.Header.PeekAll("Idempotency-Key")
-	if len(texts) == 0 {
-		return id, false, nil
-	}
-	if len(texts) > 1 {
-		return id, false, invalid.because("send Idempotency-Key only once")
-	}
-	id, err := parseOperationID(strings.Trim(string(texts[0]), `"`))
-	if err != nil {
-		return id, false, invalid.because("Idempotency-Key: %v", err)
-	}
-	return id, true, nil
-}
-
-// identify finds or makes up the operation ID, and tells it in the answer.
-func (s *objectHandlers) identify(x *exchange) *problem {
-	id, given, p := x.givenID()
-	switch {
-	case given:
-		x.id = id
-		x.Response.Header.SetBytesV("Idempotency-Key", x.header("Idempotency-Key"))
-	case p == nil:
-		s.invent(x)
-	}
-	return p
-}
-
 // runningID is the ID under which the request's operation runs.
-func (x *exchange) runningID() object.OpID {
+func (x *operationRequest) runningID() object.OpID {
 	if x.identity != nil {
 		return x.identity.User.OwnID(x.id.OpID)
 	}
@@ -73,24 +44,8 @@ func (x *exchange) runningID() object.OpID {
 }
 
 // invent makes up an operation ID for a client that has sent none.
-func (s *objectHandlers) invent(x *exchange) {
+func (s *objectHandlers) invent(x *operationRequest) {
 	x.id = operationID{s.clock.newID(), s.backend.Atlas().Epoch()}
-	x.Response.Header.Set("Idempotency-Key", x.id.String())
-}
-
-// forgetID keeps an ID that the proxy has made up out of the answer.
-func (x *exchange) forgetID() {
-	x.id = operationID{}
-	x.Response.Header.Del("Idempotency-Key")
-}
-
-// tellEpoch gives a caller the epoch for her next IDs. From cluster version 2 the header is there even for 0. By that a
-// browser knows that every proxy allows the newer request headers, which it cannot try out without failing.
-func (s *Server) tellEpoch(x *exchange) {
-	if a := s.backend.Atlas(); x.token != nil && a.Format.InUse >= 2 {
-		var digits [20]byte
-		x.Response.Header.SetBytesV("Fletch-Epoch", strconv.AppendUint(digits[:0], uint64(a.Epoch()), 10))
-	}
 }
 
 // beforeRecovery explains a 410 for an ID of an earlier epoch.

@@ -3,13 +3,11 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -21,7 +19,7 @@ const (
 	maxIssuerBody          = 64 << 10
 )
 
-func (s *adminHandlers) listIssuers(x *exchange) *problem {
+func (s *adminHandlers) listIssuers(x *adminRequest) *problem {
 	issuers := []client.Issuer{}
 	for _, issuer := range s.backend.Atlas().Issuers {
 		issuers = append(issuers, describeIssuer(&issuer))
@@ -35,7 +33,7 @@ func describeIssuer(i *atlas.Issuer) client.Issuer {
 	}}
 }
 
-func (s *adminHandlers) putIssuer(x *exchange) *problem {
+func (s *adminHandlers) putIssuer(x *adminRequest) *problem {
 	var spec client.IssuerSpec
 	if p := s.readJSON(x, maxIssuerBody, &spec); p != nil {
 		return p
@@ -118,21 +116,7 @@ func (s *adminHandlers) findKeys(ctx context.Context, issuer *atlas.Issuer, give
 	return users.FetchKeys(ctx, issuer.KeysURL, known)
 }
 
-func (s *adminHandlers) removeIssuer(x *exchange) *problem {
+func (s *adminHandlers) removeIssuer(x *adminRequest) *problem {
 	name := x.name()
 	return s.change(x, atlas.Command{RemoveIssuer: name}, "remove issuer", name, "there is now no issuer named %s")
-}
-
-// FetchKeys takes the core's node.Output.FetchKeys. It does not wait for any issuer.
-func (s *Server) FetchKeys(issuers []atlas.Issuer) {
-	for _, issuer := range issuers {
-		s.keys.Start(issuer)
-	}
-}
-
-func (s *Server) storeKeys(keys *atlas.IssuerKeys) error {
-	if result := s.backend.Command(atlas.Command{SetKeys: keys}, defaultTimeout); result.Status != object.Succeeded {
-		return fmt.Errorf("the atlas did not take them: %s", result.Detail)
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"strconv"
 	"sync"
 	"time"
@@ -13,44 +12,19 @@ import (
 // maxPage is the most keys in a page of a listing, and the default.
 const maxPage = 1000
 
-func (s *objectHandlers) list(x *exchange) *problem {
-	query, p := parseQuery(x)
-	if p != nil {
-		return p
+func (s *objectHandlers) list(x *operationRequest, query node.Query) (node.Page, *problem) {
+	if !x.covers(query.Prefix) {
+		return node.Page{}, forbidden.because("the token may list only within %q", x.token.Prefixes)
 	}
 	began, slots := time.Now(), s.listings.of(x.token.Name)
 	select {
 	case slots <- struct{}{}:
 		defer func() { <-slots }()
 	case <-time.After(x.timeout / 2):
-		return overloaded.because("a token gets %d pages at a time from a proxy, and too many are waiting", pagesAtOnce)
+		return node.Page{}, overloaded.because("a token gets %d pages at a time from a proxy, and too many are waiting", pagesAtOnce)
 	}
 	page := s.backend.List(query, x.left(began))
-	if p := fromRequest(page.Status, "", page.RetryAtOnce); p != nil {
-		return p
-	}
-	x.answer(appendPage(nil, &page, query.Values))
-	return nil
-}
-
-func parseQuery(x *exchange) (node.Query, *problem) {
-	q := node.Query{Prefix: x.query("prefix"), After: object.Key(x.query("after"))}
-	var badLimit, badValues error
-	q.Limit, badLimit = strconv.Atoi(cmp.Or(x.query("limit"), strconv.Itoa(maxPage)))
-	q.Values, badValues = strconv.ParseBool(cmp.Or(x.query("values"), "false"))
-	switch {
-	case badLimit != nil || q.Limit < 1 || q.Limit > maxPage:
-		return q, invalid.because("limit is a number from 1 to %d", maxPage)
-	case badValues != nil:
-		return q, invalid.because("values is true or false")
-	case !isPrefix(q.Prefix):
-		return q, invalid.because("no key starts with %q", q.Prefix)
-	case !isPrefix(string(q.After)):
-		return q, invalid.because("after is a key or the beginning of one, of at most %d bytes", object.MaxKeyBytes)
-	case !x.covers(q.Prefix):
-		return q, forbidden.because("the token may list only within %q", x.token.Prefixes)
-	}
-	return q, nil
+	return page, fromRequest(page.Status, "", page.RetryAtOnce)
 }
 
 // isPrefix reports whether some key starts with s.

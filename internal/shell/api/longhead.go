@@ -80,7 +80,7 @@ func (s *longHeadServer) enter(c *conn, all *registry) {
 	defer s.mu.Unlock()
 	if len(s.conns) == maxLongHeads {
 		oldest := max(slices.IndexFunc(s.conns, func(c *conn) bool { return !c.running.Load() }), 0)
-		all.close(s.conns[oldest])
+		all.close(&s.conns[oldest].connection)
 		s.conns = slices.Delete(s.conns, oldest, oldest+1)
 	}
 	s.conns = append(s.conns, c)

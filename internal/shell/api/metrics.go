@@ -110,11 +110,11 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 		emit(prometheus.CounterValue, name, float64(value), help)
 	}
 	gauge := func(name string, value int, help string) { emit(prometheus.GaugeValue, name, float64(value), help) }
-	stats, current, conns := c.server.backend.Stats(), c.server.backend.Atlas(), &c.server.conns
+	stats, current, conns := c.server.backend.Stats(), c.server.backend.Atlas(), c.server.conns
 
 	collectCalls(out, stats.Procedures)
 	unfounded := diagnosis.Unfounded(current, c.server.config.Self, &stats)
-	collectOutages(out, slices.Concat(unfounded, c.server.surveyor.recent(&stats), diagnosis.Unrestored(current)))
+	collectOutages(out, slices.Concat(unfounded, c.server.admin.surveyor.recent(&stats), diagnosis.Unrestored(current)))
 	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
 	counter(MetricExpress, stats.Express, "Objects sent to another shelf before their transfer had committed here.")
 	counter(MetricVisits, stats.Visits, "Operations that left for another region.")
@@ -140,7 +140,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter(MetricJWTChecks, c.server.users.Checks.Load(), "Signatures of users' tokens that were checked.")
 
 	gauge("fletch_jwts_cached", c.server.users.Cached(), "Users' tokens that are remembered as verified.")
-	gauge(MetricReady, oneIf(c.server.surveyor.unready(&stats) == ""), "1 if the proxy can take operations.")
+	gauge(MetricReady, oneIf(c.server.admin.surveyor.unready(&stats) == ""), "1 if the proxy can take operations.")
 	gauge(MetricShelves, stats.Shelves, "Shelves led.")
 	gauge(MetricShortShelves, stats.ShortShelves, "Shelves led that are short of healthy voters.")
 	gauge("fletch_fragile_replicas", len(stats.Fragile), "Raft groups that would lose their majority if this proxy restarted.")

@@ -37,10 +37,3 @@ func ReadValue(body []byte) ([]byte, *client.Error) {
 	value := r.value()
 	return value, r.end().asError()
 }
-
-func (p *problem) asError() *client.Error {
-	if p == nil {
-		return nil
-	}
-	return &client.Error{Outcome: p.Outcome, Detail: p.Detail, Code: p.Code}
-}

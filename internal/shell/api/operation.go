@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -121,35 +120,16 @@ func (t *txnRequest) operation(r *reader) *object.Operation {
 	return &object.Operation{Keys: keys, Writes: uint8(writes), Txn: txn}
 }
 
-// parseConditions reads If-Match and If-None-Match. What it cannot honour is an
-// error, because ignoring it would turn a conditional write into a blind one.
-func parseConditions(x *exchange) ([]object.Condition, *problem) {
-	var conditions []object.Condition
-	for _, tag := range x.Request.Header.PeekAll("If-Match") {
-		version, err := strconv.ParseUint(versionInTag(string(tag)), 10, 64)
-		exists := string(tag) == "*"
-		if err != nil && !exists {
-			return nil, invalid.because(`If-Match takes one version, like "7", or *`)
-		}
-		conditions = append(conditions, object.Condition{Version: object.Version(version), Exists: exists})
-	}
-	if len(conditions) > 1 {
-		return nil, invalid.because("send If-Match only once")
-	}
-	for _, tag := range x.Request.Header.PeekAll("If-None-Match") {
-		if string(tag) != "*" {
-			return nil, invalid.because("If-None-Match takes only * on a write")
-		}
-		conditions = append(conditions, object.Condition{})
-	}
-	return conditions, nil
+func bodyTooLarge(limit, length int) *problem {
+	return tooLarge.because("this request's body has at most %d bytes, not %d", limit, length)
 }
 
-// versionInTag undoes what a server does to an ETag when it compresses an answer: W/"7" and "7-gzip" are still version 7.
-func versionInTag(tag string) string {
-	version := strings.Trim(strings.TrimPrefix(tag, "W/"), `"`)
-	if plain, coding, _ := strings.Cut(version, "-"); slices.Contains([]string{"gzip", "br", "zstd", "deflate"}, coding) {
-		return plain
+// IsName checks the name of a module or a token.
+func IsName(s string) bool {
+	for _, c := range []byte(s) {
+		if (c < 'a' || c > 'z') && (c < 'A' || c > 'Z') && (c < '0' || c > '9') && c != '_' && c != '-' {
+			return false
+		}
 	}
-	return version
+	return s != "" && len(s) <= 64
 }

@@ -24,7 +24,7 @@ const (
 
 // surveyor takes this proxy's surveys. Callers share them, so no number of callers costs more than one.
 type surveyor struct {
-	backend Backend
+	backend adminBackend
 	self    object.ProxyID
 	calls   singleflight.Group
 	latest  atomic.Pointer[findings] // nil since the proxy last had no sign of trouble

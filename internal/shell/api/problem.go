@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/halden-market/fletch/client"
@@ -27,10 +26,10 @@ type problem struct {
 	Unreached []object.ShelfID `json:"unreached_shelves,omitempty"`
 	client.CallContext
 
-	retryAfter time.Duration // 0 if nobody knows
-	atOnce     bool          // there is nothing to wait for
+	retryAfter time.Duration `json:"-"` // 0 if nobody knows
+	atOnce     bool          `json:"-"` // there is nothing to wait for
 	// circumstantial is set if a request that is called invalid may be valid at another time or proxy.
-	circumstantial bool
+	circumstantial bool `json:"-"`
 }
 
 // kind is a class of problems.
@@ -127,18 +126,9 @@ func (p *problem) pause() int {
 	return int(p.retryAfter/time.Second) + 1
 }
 
-func (x *exchange) fail(p *problem) {
-	if x.id != (operationID{}) {
-		p.ID = x.id.String()
+func (p *problem) asError() *client.Error {
+	if p == nil {
+		return nil
 	}
-	switch p.Status {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		x.Response.Header.Set("Retry-After", strconv.Itoa(p.pause()))
-	case http.StatusUnauthorized:
-		x.Response.Header.Set("WWW-Authenticate", "Bearer")
-	}
-	x.SetStatusCode(p.Status)
-	x.SetContentType("application/problem+json")
-	body, _ := json.Marshal(p) // strings, numbers and JSON of our own making
-	x.setBody(append(body, '\n'))
+	return &client.Error{Outcome: p.Outcome, Detail: p.Detail, Code: p.Code}
 }

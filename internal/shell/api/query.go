@@ -115,15 +115,6 @@ func (x *exchange) checkTarget() *problem {
 	return invalid.because("this was sent to %.400q, but a server on the way has changed that to %.400q", sent, arrived)
 }
 
-// canonicalTarget is the same for paths and queries that differ only in their escapes, or in the order of their parameters.
-func canonicalTarget(target string) string {
-	u, err := url.ParseRequestURI(target)
-	if err != nil {
-		return target
-	}
-	return (&url.URL{Path: u.Path, RawQuery: u.Query().Encode()}).RequestURI()
-}
-
 func (x *exchange) checkQuery(takes params) *problem {
 	raw := x.URI().QueryString()
 	if len(raw) == 0 {

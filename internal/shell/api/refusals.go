@@ -3,27 +3,18 @@ package api
 import (
 	"cmp"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/traffic"
-)
-
-// The details of the API's own refusals for overload.
-const (
-	doorFull      = "this proxy has more requests than it can take"
-	largeRequests = "too many large requests are under way"
-	largeAnswers  = "too many large answers are waiting for their clients"
 )
 
 // reasons are all that reasonOf returns. docs/overload.md explains each.
@@ -124,29 +115,4 @@ func (m *refusalMeter) recent(now time.Time) []traffic.Refusals {
 		}
 	}
 	return m.rates
-}
-
-// describeRefusals adds up what the proxies refuse. The highest priority comes first, and within it the commonest reason.
-func (v view) describeRefusals(fullness []traffic.Fullness) (sums []client.Refusals) {
-	most := map[traffic.Refusals]float32{} // at one proxy, by reason and priority
-	for i, f := range fullness[:min(len(fullness), len(v.Proxies))] {
-		for _, r := range f.Refusals {
-			at := slices.IndexFunc(sums, func(sum client.Refusals) bool { return sum.Reason == r.Reason && string(sum.Priority) == r.Priority })
-			if at < 0 {
-				at = len(sums)
-				sums = append(sums, client.Refusals{Reason: r.Reason, Priority: client.Priority(r.Priority)})
-			}
-			sums[at].Rate += r.Rate
-			sums[at].Proxies++
-			if kind := (traffic.Refusals{Reason: r.Reason, Priority: r.Priority}); r.Rate > most[kind] {
-				most[kind] = r.Rate
-				sums[at].MostAt = v.Proxies[i].Name
-			}
-		}
-	}
-	rank := func(r client.Refusals) int { return slices.Index(object.Priorities[:], string(r.Priority)) }
-	slices.SortFunc(sums, func(a, b client.Refusals) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.Rate, a.Rate), cmp.Compare(a.Reason, b.Reason))
-	})
-	return sums
 }

@@ -39,13 +39,18 @@ type registry struct {
 	evicted, turnedAway atomic.Uint64
 
 	mu        sync.Mutex
-	queues    [classes]list.List // oldest first
-	addresses ledger[*conn]      // of the class anonymous
-	callers   ledger[*conn]      // of the others
+	queues    [classes]list.List  // oldest first
+	addresses ledger[*connection] // of the class anonymous
+	callers   ledger[*connection] // of the others
 	// suspects are the addresses whose latest connection ended without a token, while strangers were many.
 	// Their connections look like anybody's until they end, so only this tells a flood from a rush.
 	suspects  source.Set
 	suspected list.List // the anonymous connections that came from suspects, oldest first
+}
+
+// newRegistry takes the most connections, and how many of them may have shown no token, or 0 if all may.
+func newRegistry(limit, strangers int) *registry {
+	return &registry{limit: limit, strangers: strangers}
 }
 
 // class ranks an owner's connections by how readily they are given up.
@@ -59,7 +64,7 @@ const (
 	classes
 )
 
-// place is where a conn is in the registry, whose lock guards it.
+// place is where a connection is in the registry, whose lock guards it.
 type place struct {
 	entry
 	queued    *list.Element // nil once it is out
@@ -68,7 +73,7 @@ type place struct {
 	shown credential
 }
 
-func (r *registry) admit(c *conn) bool {
+func (r *registry) admit(c *connection) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closing.Load() {
@@ -94,7 +99,7 @@ func (r *registry) admit(c *conn) bool {
 	return true
 }
 
-func (r *registry) victim() *conn {
+func (r *registry) victim() *connection {
 	if r.addresses.total() > r.limit/anonymousPart {
 		return r.victimIn(&r.addresses, anonymous)
 	}
@@ -104,7 +109,7 @@ func (r *registry) victim() *conn {
 // strangerToReplace spares one that is new, unless its address has more than its share. In a rush of honest
 // clients each would otherwise be closed for the next, and none would get to show a token.
 // But a suspect's gives way to anybody else's, or a flood from many addresses would be spared too.
-func (r *registry) strangerToReplace(newcomer *conn) *conn {
+func (r *registry) strangerToReplace(newcomer *connection) *connection {
 	if oldest := r.oldestSuspected(); oldest != nil && !r.suspects.Has(newcomer.address) {
 		return oldest
 	}
@@ -117,27 +122,27 @@ func (r *registry) strangerToReplace(newcomer *conn) *conn {
 }
 
 // victimIn chooses from a ledger, whose connections of some class are waiting.
-func (r *registry) victimIn(l *ledger[*conn], waiting class) *conn {
-	c := l.first(&l.all, func(c *conn) bool { return !c.running.Load() })
+func (r *registry) victimIn(l *ledger[*connection], waiting class) *connection {
+	c := l.first(&l.all, func(c *connection) bool { return !c.running.Load() })
 	if oldest := r.queues[waiting].Front(); oldest != nil && c != nil && c.place.share.amount <= ordinaryShare {
-		return oldest.Value.(*conn)
+		return oldest.Value.(*connection)
 	}
 	return c
 }
 
-func (r *registry) ledgerOf(c class) *ledger[*conn] {
+func (r *registry) ledgerOf(c class) *ledger[*connection] {
 	if c == anonymous {
 		return &r.addresses
 	}
 	return &r.callers
 }
 
-func (r *registry) enter(c *conn, o owner, as class) {
+func (r *registry) enter(c *connection, o owner, as class) {
 	c.place.entry = r.ledgerOf(as).add(c, o, as, 1)
 	c.place.queued = r.queues[as].PushBack(c)
 }
 
-func (r *registry) leave(c *conn) {
+func (r *registry) leave(c *connection) {
 	r.queues[c.place.class].Remove(c.place.queued)
 	c.place.queued = nil
 	r.unlistSuspected(c)
@@ -146,7 +151,7 @@ func (r *registry) leave(c *conn) {
 
 // claim counts a connection for the caller of its request. If she may have only so many, it closes her
 // oldest idle ones, which streams are not. It returns false if too few are idle.
-func (r *registry) claim(c *conn, by credential) bool {
+func (r *registry) claim(c *connection, by credential) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c.place.queued == nil {
@@ -158,7 +163,7 @@ func (r *registry) claim(c *conn, by credential) bool {
 	o, limit := by.owner(), by.token.Connections
 	if r.callers.shareOf(o) != c.place.share {
 		for limit > 0 && r.callers.shareOf(o).size() >= limit {
-			idle := r.callers.first(r.callers.shareOf(o), func(other *conn) bool { return other.place.class != streaming && other.condemnIfIdle() })
+			idle := r.callers.first(r.callers.shareOf(o), func(other *connection) bool { return other.place.class != streaming && other.condemnIfIdle() })
 			if idle == nil {
 				return false
 			}
@@ -172,10 +177,8 @@ func (r *registry) claim(c *conn, by credential) bool {
 	return true
 }
 
-func (c *conn) condemnIfIdle() bool { return c.state.CompareAndSwap(waiting, condemned) }
-
 // move changes the class of a connection that has been claimed.
-func (r *registry) move(c *conn, to class) {
+func (r *registry) move(c *connection, to class) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c.place.queued != nil {
@@ -185,7 +188,7 @@ func (r *registry) move(c *conn, to class) {
 	}
 }
 
-func (r *registry) close(c *conn) {
+func (r *registry) close(c *connection) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.drop(c)
@@ -194,14 +197,14 @@ func (r *registry) close(c *conn) {
 // closeIdle closes the connections that have no request under way, and returns
 // how many are left.
 func (r *registry) closeIdle() int {
-	return r.sweep((*conn).condemnIfIdle)
+	return r.sweep((*connection).condemnIfIdle)
 }
 
 func (r *registry) closeAll() { r.sweep(anything) }
 
 // dismiss ends the connections whose latest token has been revoked. A request under way gets its answer first.
 func (r *registry) dismiss(revoked func(credential) bool) {
-	r.sweep(func(c *conn) bool {
+	r.sweep(func(c *connection) bool {
 		if c.place.class == anonymous || !revoked(c.place.shown) {
 			return false
 		}
@@ -210,12 +213,12 @@ func (r *registry) dismiss(revoked func(credential) bool) {
 	})
 }
 
-func (r *registry) sweep(chosen func(*conn) bool) int {
+func (r *registry) sweep(chosen func(*connection) bool) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := range r.queues {
 		for e := r.queues[i].Front(); e != nil; {
-			c := e.Value.(*conn)
+			c := e.Value.(*connection)
 			e = e.Next()
 			if chosen(c) {
 				r.drop(c)
@@ -225,7 +228,7 @@ func (r *registry) sweep(chosen func(*conn) bool) int {
 	return r.size()
 }
 
-func (r *registry) drop(c *conn) {
+func (r *registry) drop(c *connection) {
 	if c.place.queued == nil {
 		return
 	}
@@ -239,16 +242,16 @@ func (r *registry) drop(c *conn) {
 }
 
 // suspect notes a connection that ends without a token, except in quiet times, when a health check harms nobody.
-func (r *registry) suspect(c *conn) {
+func (r *registry) suspect(c *connection) {
 	if r.strangers != 0 && r.addresses.total() > r.strangers/2 {
 		r.suspects.Add(c.address)
 	}
 }
 
 // oldestSuspected passes over those whose address has shown a token since they came.
-func (r *registry) oldestSuspected() *conn {
+func (r *registry) oldestSuspected() *connection {
 	for r.suspected.Len() > 0 {
-		c := r.suspected.Front().Value.(*conn)
+		c := r.suspected.Front().Value.(*connection)
 		if r.suspects.Has(c.address) {
 			return c
 		}
@@ -257,7 +260,7 @@ func (r *registry) oldestSuspected() *conn {
 	return nil
 }
 
-func (r *registry) unlistSuspected(c *conn) {
+func (r *registry) unlistSuspected(c *connection) {
 	if c.place.suspected != nil {
 		r.suspected.Remove(c.place.suspected)
 		c.place.suspected = nil

@@ -1,20 +1,23 @@
 package api
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/shell/users"
 )
 
 func TestStrangersHaveFewConnectionsAndShutNoOtherAddressOut(t *testing.T) {
 	r, now := &registry{limit: 1000, strangers: 10}, time.Now()
 	admit := func(address string) bool {
 		ours, _ := net.Pipe()
-		c := &conn{socket: socket{Conn: ours}, address: netip.MustParsePrefix(address), opened: now}
+		c := &connection{socket: socket{Conn: ours}, address: netip.MustParsePrefix(address), opened: now}
 		c.socket.closed = make(chan struct{})
 		return r.admit(c)
 	}
@@ -37,10 +40,10 @@ func TestStrangersHaveFewConnectionsAndShutNoOtherAddressOut(t *testing.T) {
 }
 
 // knock is nil if the connection is turned away.
-func knock(r *registry, address int, now time.Time) *conn {
+func knock(r *registry, address int, now time.Time) *connection {
 	ours, _ := net.Pipe()
 	ip := netip.AddrFrom4([4]byte{10, byte(address >> 16), byte(address >> 8), byte(address)})
-	c := &conn{socket: socket{Conn: ours}, address: netip.PrefixFrom(ip, 32), opened: now}
+	c := &connection{socket: socket{Conn: ours}, address: netip.PrefixFrom(ip, 32), opened: now}
 	c.socket.closed = make(chan struct{})
 	if !r.admit(c) {
 		return nil
@@ -53,7 +56,7 @@ func knock(r *registry, address int, now time.Time) *conn {
 func shutOutByFlood(t *testing.T, address func(int) int) (lost int) {
 	const perSecond, firstHonest = 2000, 1 << 20
 	r, now := &registry{limit: 4096, strangers: 512}, time.Now()
-	var honest *conn
+	var honest *connection
 	for i := range 28*perSecond + 1 {
 		now = now.Add(time.Second / perSecond)
 		knock(r, address(i), now)
@@ -104,4 +107,109 @@ func TestAnAddressIsSuspectFromAWastedConnectionUntilItShowsAToken(t *testing.T)
 	if r.claim(knock(r, 1, now), credential{token: &atlas.Token{Name: "shop"}}); r.suspects.Has(c.address) || r.oldestSuspected() != nil {
 		t.Error("it is still suspect")
 	}
+}
+
+// lobby is a registry with no server, so that nothing happens but what a test does.
+type lobby struct {
+	t *testing.T
+	registry
+}
+
+func newLobby(t *testing.T, limit int) *lobby { return &lobby{t, registry{limit: limit}} }
+
+// stranger connects from a numbered address.
+func (l *lobby) stranger(address int) *connection {
+	l.t.Helper()
+	ours, _ := net.Pipe()
+	c := &connection{socket: socket{Conn: ours, account: account{closed: make(chan struct{})}}}
+	c.address = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(address >> 8), byte(address)}), 32)
+	if !l.admit(c) || l.count() > l.limit {
+		l.t.Fatalf("a connection was turned away, or %d are open", l.count())
+	}
+	return c
+}
+
+func (l *lobby) service(name string) *connection {
+	c := l.stranger(0)
+	l.claim(c, credential{token: &atlas.Token{Name: name}})
+	return c
+}
+
+func (l *lobby) user(name string, as class) *connection {
+	c := l.stranger(0)
+	l.claim(c, credential{&atlas.Token{Name: name}, new(users.Identity)})
+	l.move(c, as)
+	return c
+}
+
+// crowd opens some connections for each of some accounts.
+func (l *lobby) crowd(accounts, each int) {
+	for i := range accounts * each {
+		l.user(fmt.Sprint("bot", i%accounts), awake)
+	}
+}
+
+func (l *lobby) expectOpen(what string, conns ...*connection) {
+	l.t.Helper()
+	if slices.ContainsFunc(conns, func(c *connection) bool { return c.state.Load() == condemned }) {
+		l.t.Errorf("%s lost a connection", what)
+	}
+}
+
+func TestACrowdsConnectionsGiveWayToThoseWhoHaveFewer(t *testing.T) {
+	l := newLobby(t, 400)
+	regular := []*connection{l.user("ann", asleep), l.user("ann", streaming)}
+	var backend []*connection
+	for range 100 { // more than any one account has
+		backend = append(backend, l.service("backend"))
+	}
+	l.crowd(30, 16)
+	visitor := []*connection{l.user("bob", asleep), l.user("bob", streaming)}
+	arriving := l.stranger(1)
+	l.crowd(30, 16)
+	l.expectOpen("a shopper who was there", regular...)
+	l.expectOpen("a shopper who came later", visitor...)
+	l.expectOpen("a service", backend...)
+	l.expectOpen("a client that has yet to show its token", arriving)
+}
+
+func TestAnOperatorGetsInWhenEveryAccountHasOneConnection(t *testing.T) {
+	l := newLobby(t, 100)
+	l.crowd(200, 1)
+	operator := []*connection{l.service("admin"), l.service("admin"), l.service("admin")}
+	l.crowd(200, 1)
+	l.expectOpen("the operator", operator...)
+}
+
+func TestAmongOrdinaryShoppersTheLongestParkedConnectionGoes(t *testing.T) {
+	l := newLobby(t, 5)
+	gone := l.user("gone", asleep)
+	others := []*connection{l.user("ann", asleep), l.user("ann", awake), l.user("ann", streaming), l.user("bob", asleep)}
+	l.user("eve", awake)
+	l.expectOpen("a shopper who is still there", others...)
+	if gone.state.Load() != condemned {
+		t.Error("the longest parked connection is open")
+	}
+}
+
+func TestConnectionsWithoutATokenGiveWayByAddress(t *testing.T) {
+	l := newLobby(t, 80)
+	var shoppers []*connection
+	for i := range 30 {
+		shoppers = append(shoppers, l.user(fmt.Sprint(i), asleep), l.user(fmt.Sprint(i), streaming))
+	}
+	arriving := l.stranger(0)
+	for i := range 1000 {
+		l.stranger(1 + i%2)
+	}
+	l.expectOpen("a client at another address", arriving)
+	for i := range 1000 {
+		l.stranger(10 + i)
+	}
+	browser := []*connection{l.stranger(0), l.stranger(0)}
+	for i := range 10 {
+		l.stranger(2000 + i)
+	}
+	l.expectOpen("a browser that has just connected twice", browser...)
+	l.expectOpen("a shopper", shoppers...)
 }

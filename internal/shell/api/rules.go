@@ -14,10 +14,12 @@ import (
 
 // ruleIndex has what the modules of the newest atlas allow users.
 type ruleIndex struct {
-	backend   Backend
+	backend   coreBackend
 	latest    atomic.Pointer[ruleSet]
 	compiling sync.Mutex
 }
+
+func newRuleIndex(backend coreBackend) *ruleIndex { return &ruleIndex{backend: backend} }
 
 // ruleSet is never changed.
 type ruleSet struct {
@@ -102,7 +104,7 @@ func forbidCall(rules *allow.Rules, op *object.Operation) *problem {
 }
 
 // mayCall checks a call against the rules for users, or against a service token's procedures and prefixes.
-func (x *exchange) mayCall(op *object.Operation) *problem {
+func (x *operationRequest) mayCall(op *object.Operation) *problem {
 	if x.identity != nil {
 		return x.rules.mayCall(op)
 	}

@@ -10,57 +10,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/admission"
-	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/internal/knownbug"
 )
-
-// openapi.yaml: Fletch-Timeout is "the longest wait ... of which a full proxy spends at most half before it starts the request".
-// TestALongRoundOutlastsNoTimeout shows that behind the door. At the door no poll comes while a round lasts.
-func TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout(t *testing.T) {
-	onDoorstep(t, func(t *testing.T, l *doorstep) {
-		const timeout, round = 200 * time.Millisecond, 5 * time.Second
-		l.door.awaitRound = func() { time.Sleep(round) }
-		l.arrive(flood, object.Normal, PerPoll)
-		go l.door.rang()
-		began := time.Now()
-		l.door.pass(admission.Claim{Priority: object.Normal, Caller: modest, Cost: admission.WriteCost}, timeout)
-		if waited := time.Since(began); waited > timeout+250*time.Millisecond {
-			t.Errorf("a request with a timeout of %v waited at the door for %v", timeout, waited)
-		}
-		time.Sleep(round)
-		synctest.Wait()
-	})
-}
-
-// A crowd comes a little faster than it can be refused, for a minute. Each request has the default timeout.
-func TestAFloodHoldsNoRefusalBackPastItsTimeout(t *testing.T) {
-	const poll = 50 * time.Millisecond
-	v := &visitors{t: t}
-	var came []time.Duration
-	for v.now < time.Minute {
-		v.arrive(object.Low, refusalsPerPoll*5/4)
-		for len(came) < len(v.told) {
-			came = append(came, v.now)
-		}
-		v.poll(poll)
-	}
-	late, longest := 0, time.Duration(0)
-	for request, told := range v.told {
-		if waited := v.now - came[request]; !told && waited > defaultTimeout+time.Second {
-			late++
-			longest = max(longest, waited)
-		}
-	}
-	if late > 0 {
-		t.Errorf("%d requests with a timeout of %v are still unanswered after it, the oldest after %v", late, defaultTimeout, longest)
-	}
-}
 
 func TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout(t *testing.T) {
 	const timeout, pause = 500 * time.Millisecond, 300 * time.Millisecond
@@ -120,9 +75,7 @@ func TestAWaitForTheThrottleEndsWithTheTimeout(t *testing.T) {
 		return
 	}
 	h := start(t, Config{})
-	h.server.throttle.mu.Lock()
-	h.server.throttle.busyUntil = time.Now().Add(2 * time.Second)
-	h.server.throttle.mu.Unlock()
+	h.server.throttle.choke(2 * time.Second)
 	began := time.Now()
 	got := h.send("GET /v1/objects/a", "", "Fletch-Timeout: 200ms")
 	if took := time.Since(began); took > time.Second {

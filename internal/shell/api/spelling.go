@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"net/url"
 	"slices"
 	"strconv"
 
@@ -120,4 +121,13 @@ func appendCanonicalNumber(out, number []byte) []byte {
 		return append(out, bytes.Repeat([]byte("0"), int(exponent))...)
 	}
 	return strconv.AppendInt(append(out, 'e'), exponent, 10)
+}
+
+// canonicalTarget is the same for paths and queries that differ only in their escapes, or in the order of their parameters.
+func canonicalTarget(target string) string {
+	u, err := url.ParseRequestURI(target)
+	if err != nil {
+		return target
+	}
+	return (&url.URL{Path: u.Path, RawQuery: u.Query().Encode()}).RequestURI()
 }

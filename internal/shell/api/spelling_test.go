@@ -9,7 +9,6 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
-	"github.com/halden-market/fletch/internal/core/object"
 )
 
 // Each line has one value, first in its canonical spelling, which stored receipts depend on.
@@ -93,21 +92,5 @@ func TestACommandInAnotherSpellingIsTheSameCommand(t *testing.T) {
 	h.send("PUT /v1/endpoints/mail", `{"url":"https://mail.example/b"}`, id)
 	if _, seen := h.seen(); len(seen) != 3 || seen[1].ID != seen[0].ID || seen[2].ID == seen[0].ID {
 		t.Errorf("the core got %+v", seen)
-	}
-}
-
-func BenchmarkCanonicalOperation(b *testing.B) {
-	for name, args := range map[string]string{
-		"checkout": `{"seats":2}`, "order": `{"seats":2,"promo":"EARLY","buyer":{"name":"Zo\u00eb","age":31}}`,
-		"largest": "[" + strings.Repeat(`{"row":12,"free":true},`, object.MaxValueBytes/23) + "0]",
-	} {
-		op := &object.Operation{Keys: []object.Key{"cart/7"}, Writes: 1, Call: &object.Call{Args: []byte(args)}}
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if canonical := canonicalOperation(op); canonical != nil {
-					canonical.Fingerprint()
-				}
-			}
-		})
 	}
 }

@@ -21,7 +21,7 @@ const (
 	maxHotObjects = 50
 )
 
-func (s *Server) status(x *exchange) *problem {
+func (s *adminHandlers) status(x *adminRequest) *problem {
 	if x.query("current") == "true" {
 		if p := s.awaitNewestAtlas(x.timeout); p != nil {
 			return p
@@ -29,7 +29,7 @@ func (s *Server) status(x *exchange) *problem {
 	}
 	if x.query("local") == "true" {
 		status := s.describe(nil)
-		status.Outage = s.admin.outage()
+		status.Outage = s.outage()
 		return x.answerWith(status)
 	}
 	deadline := time.Now().Add(x.timeout)
@@ -51,8 +51,8 @@ func (s *Server) status(x *exchange) *problem {
 			addFindings(&status, found)
 		}
 	}
-	status.Outages = slices.Concat(diagnosis.Unfounded(s.backend.Atlas(), s.config.Self, &stats), status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
-	if rival := s.admin.rival(); rival != "" {
+	status.Outages = slices.Concat(diagnosis.Unfounded(s.backend.Atlas(), s.self, &stats), status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
+	if rival := s.rival(); rival != "" {
 		status.Outages = diagnosis.BesideASecondCluster(status.Outages, rival)
 	}
 	if x.query("traffic") == "true" {
@@ -66,7 +66,7 @@ func (s *Server) status(x *exchange) *problem {
 
 // awaitNewestAtlas asks the atlas's leader, since a proxy counts as caught up for a while after it was cut off.
 // It leaves the client time to try another proxy.
-func (s *Server) awaitNewestAtlas(timeout time.Duration) *problem {
+func (s *adminHandlers) awaitNewestAtlas(timeout time.Duration) *problem {
 	if has := s.backend.Freshness(); has != node.CaughtUp {
 		return fromRequest(object.Unavailable, has.Refusal(s.backend.Atlas()), true)
 	}
@@ -76,9 +76,9 @@ func (s *Server) awaitNewestAtlas(timeout time.Duration) *problem {
 	return nil
 }
 
-func (s *Server) describe(cluster *atlas.ClusterStatus) client.Status {
-	status := describe(s.backend.Atlas(), s.config.Self, s.backend.Parents(), cluster)
-	status.Run = s.admin.run
+func (s *adminHandlers) describe(cluster *atlas.ClusterStatus) client.Status {
+	status := describe(s.backend.Atlas(), s.self, s.backend.Parents(), cluster)
+	status.Run = s.run
 	return status
 }
 
@@ -104,7 +104,7 @@ func addFindings(status *client.Status, found *findings) {
 }
 
 // clusterStatus keeps this proxy to one question at a time for the atlas's leader.
-func (s *Server) clusterStatus(timeout time.Duration) *atlas.ClusterStatus {
+func (s *adminHandlers) clusterStatus(timeout time.Duration) *atlas.ClusterStatus {
 	select {
 	case result := <-s.statusCalls.DoChan("", func() (any, error) { return s.backend.Status(statusTimeout), nil }):
 		return result.Val.(*atlas.ClusterStatus)

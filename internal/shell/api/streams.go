@@ -101,7 +101,7 @@ func (ss *streams) makeRoomFor(o owner) bool {
 	}
 	victim := ss.seats.first(richer, anything)
 	ss.seats.remove(&victim.seat)
-	ss.server.conns.close(victim.conn)
+	ss.server.conns.close(&victim.conn.connection)
 	ss.evicted.Add(1)
 	return true
 }
@@ -132,7 +132,7 @@ func (ss *streams) start(s *stream) {
 		return
 	}
 	c.socket.outbox = outbox
-	c.state.CompareAndSwap(serving, waiting) // so that a shutdown closes it
+	c.endRequest() // so that a shutdown closes it
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.arrivals = append(ss.arrivals, s)
@@ -144,7 +144,7 @@ func (ss *streams) start(s *stream) {
 }
 
 func (ss *streams) end(s *stream) {
-	ss.server.conns.close(s.conn)
+	ss.server.conns.close(&s.conn.connection)
 	ss.server.backend.Unwatch(ss.forget(s))
 }
 

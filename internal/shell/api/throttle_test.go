@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,60 +51,6 @@ func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 	})
 }
 
-// choke leaves the throttle nothing to give, for the rest of the test.
-func (h *harness) choke() {
-	h.server.throttle.mu.Lock()
-	defer h.server.throttle.mu.Unlock()
-	h.server.throttle.busyUntil = time.Now().Add(time.Hour)
-}
-
-func (h *harness) expectThrottled(t *testing.T) {
-	t.Helper()
-	defer h.server.conns.closeAll()
-	eventually(t, "the connection waited for the throttle", func() bool {
-		h.server.throttle.mu.Lock()
-		defer h.server.throttle.mu.Unlock()
-		return h.server.throttle.turns.Len() == 1
-	})
-}
-
-func TestOrdinaryOperationsNeverWaitForTheThrottle(t *testing.T) {
-	h := start(t, Config{})
-	w := h.dial(t)
-	h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
-	h.choke()
-	for range 50 {
-		h.expect(w.say(request("PUT /v1/objects/a", "", strings.Repeat("1", smallBody))).reply(), 200, "")
-		h.expect(w.say(head("GET /v1/objects/a")).reply(), 200, "")
-	}
-}
-
-func TestAllOtherWorkWaitsForTheThrottle(t *testing.T) {
-	const flood = 30 // these fit in one read
-	for name, text := range map[string]string{
-		"health checks": strings.Repeat("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n", flood),
-		"no token":      strings.Repeat("GET /v1/status HTTP/1.1\r\nHost: x\r\n\r\n", flood),
-		"no such path":  strings.Repeat(head("GET /nowhere"), flood),
-		"bad keys":      strings.Repeat(head("GET /v1/objects/%20"), flood),
-		"metrics":       head("GET /metrics"),
-		"status":        head("GET /v1/status"),
-		"a listing":     head("GET /v1/objects"),
-		"a large body":  request("PUT /v1/objects/a", "", strings.Repeat("1", 40_000)),
-	} {
-		if t.Failed() {
-			break // each failure takes a minute
-		}
-		t.Run(name, func(t *testing.T) {
-			h := start(t, Config{})
-			w := h.dial(t)
-			h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
-			h.choke()
-			w.say(text)
-			h.expectThrottled(t)
-		})
-	}
-}
-
 func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
 	server, client := selfSigned()
 	payForHandshakes(server, &door{closed: true}, defaultTimeout)
@@ -126,11 +71,11 @@ func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, _ := net.Pipe()
 		th := &throttle{busyUntil: time.Now().Add(time.Minute)}
-		c := &conn{Conn: near, socket: socket{account: account{throttle: th}}}
+		c := &connection{socket: socket{Conn: near, account: account{throttle: th}}}
 		u := &uploads{free: 100, slow: time.Second, held: map[string]int64{}}
 		u.grow(u.begin("a", c), 50)
 		must(t, c.socket.spend(syscallCost))
-		later := u.begin("a", &conn{})
+		later := u.begin("a", &connection{})
 		if u.grow(later, 50) {
 			t.Error("an upload was cut off for the throttle's delay")
 		}

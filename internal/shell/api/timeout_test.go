@@ -40,18 +40,13 @@ func TestTheWaitAtTheDoorCountsAgainstTheTimeout(t *testing.T) {
 	const timeout, wait = 200 * time.Millisecond, 10 * time.Millisecond
 	const rest = "Fletch-Timeout: 200ms\r\nContent-Length: 1\r\n\r\n1"
 	h := start(t, Config{})
-	h.fillDoor()
+	h.server.door.fill()
 	c := h.knock("PUT /v1/objects/a", rest)
 	time.Sleep(wait)
 
-	d := &h.server.door
-	d.mu.Lock()
-	first := d.doorway.entrances[object.Normal].line.Next()
-	d.mu.Unlock()
-	if patience := first.Deadline - first.Since; patience > timeout/2 {
-		t.Errorf("it would have waited for %v", patience)
+	if claim, patience, found := h.server.door.tellFirst(Verdict{}); !found || claim.Priority != object.Normal || patience > timeout/2 {
+		t.Errorf("it would have waited for %v, with the claim %+v", patience, claim)
 	}
-	first.Request <- Verdict{}
 	answer, err := http.ReadResponse(bufio.NewReader(c), nil)
 	must(t, err)
 	h.expect(readReply(t, answer), 200, "")

@@ -2,23 +2,9 @@ package api
 
 import (
 	"strings"
-	"time"
 
-	"github.com/halden-market/fletch/internal/core/node"
-	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
-	"github.com/halden-market/fletch/internal/shell/tracing"
 )
-
-// sample decides whether an operation is traced. Its caller has been admitted by now, so strangers have no say.
-func (s *objectHandlers) sample(x *exchange) bool {
-	return s.tracer != nil && s.tracer.Samples(x.header("Traceparent"), x.identity != nil, x.Time())
-}
-
-// keepTrace keeps the core's part of a sampled request's trace, until the request has its status.
-func (x *exchange) keepTrace(keys []object.Key, answer *node.Answer) {
-	x.trace = &tracing.Request{Keys: keys, Trace: answer.Trace, Holder: answer.Holder, Answered: time.Now()}
-}
 
 // recordTrace exports a sampled request's trace, and tells its client the ID.
 func (s *Server) recordTrace(x *exchange, r *route, name operationName, outcome traffic.Outcome, p *problem) {

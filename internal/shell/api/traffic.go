@@ -8,8 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
@@ -124,25 +122,4 @@ func outcomeOf(status int, p *problem) traffic.Outcome {
 		return traffic.Succeeded
 	}
 	return traffic.Invalid
-}
-
-func describeTraffic(cluster *atlas.ClusterStatus) []client.TrafficSample {
-	if cluster == nil {
-		return nil
-	}
-	var samples []client.TrafficSample
-	for _, s := range cluster.Traffic {
-		sample := client.TrafficSample{
-			AgeMs: (cluster.Now - s.End).Milliseconds(), Reporting: s.Reporting, Proxies: s.Proxies,
-			Rates: map[string]float32{}, Waits: []client.Waits{},
-		}
-		for outcome, rate := range s.Rates {
-			sample.Rates[traffic.Outcome(outcome).String()] = rate
-		}
-		for _, w := range s.Waits {
-			sample.Waits = append(sample.Waits, client.Waits{Operation: w.Operation, Count: w.Count, P50Ms: millis(w.P50), P90Ms: millis(w.P90), P99Ms: millis(w.P99)})
-		}
-		samples = append(samples, sample)
-	}
-	return samples
 }

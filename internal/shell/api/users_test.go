@@ -228,22 +228,6 @@ func TestAUsersReadsAreKnownToBeHers(t *testing.T) {
 	}
 }
 
-func TestACrowdCannotWipeOutADebtOrGrowTheTable(t *testing.T) {
-	r := newRates()
-	now := time.Now()
-	for r.admit("greedy", 20, now) == 0 {
-	}
-	for i := range 5 * maxDebtors {
-		if r.admit(fmt.Sprint(i), 20, now) != 0 || len(r.paidAt) > maxDebtors {
-			t.Fatalf("caller %d was refused, or the table has %d", i, len(r.paidAt))
-		}
-	}
-	wait := r.admit("greedy", 20, now)
-	if wait != 50*time.Millisecond || r.admit("greedy", 20, now.Add(wait)) != 0 {
-		t.Errorf("after the crowd, the wait is %v", wait)
-	}
-}
-
 func TestAUserHasOnlyHerShareOfConnections(t *testing.T) {
 	const share = 3
 	h := start(t, Config{})
@@ -292,11 +276,8 @@ func TestAUserHasOnlyHerShareOfConnections(t *testing.T) {
 
 // awaitIdle waits until the server has finished with a caller's requests, which is a moment after it has answered them.
 func (h *harness) awaitIdle(caller string) {
-	for busy := true; busy; time.Sleep(time.Millisecond) {
-		h.server.conns.mu.Lock()
-		callers := &h.server.conns.callers
-		busy = callers.first(callers.shareOf(owner{anyUser, caller}), func(c *conn) bool { return c.state.Load() != waiting }) != nil
-		h.server.conns.mu.Unlock()
+	for h.server.conns.isBusy(caller) {
+		time.Sleep(time.Millisecond)
 	}
 }
 

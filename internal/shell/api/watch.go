@@ -19,7 +19,7 @@ func (s *Server) watch(x *exchange) *problem {
 		return nil
 	}
 	// The stream comes first, so that it cannot miss the core's first word.
-	stream, p := s.streams.open(x, keys, s.stillValid(x, keys))
+	stream, p := s.streams.open(x, keys, s.auth.stillValid(&x.incoming, keys))
 	if p != nil {
 		return p
 	}
@@ -28,7 +28,7 @@ func (s *Server) watch(x *exchange) *problem {
 		return fromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.RetryAtOnce)
 	}
 	x.conn.stream = stream
-	s.conns.move(x.conn, streaming)
+	s.conns.move(x.connection, streaming)
 	x.SetContentType("text/event-stream")
 	x.Response.Header.Set("X-Accel-Buffering", "no") // for nginx
 	x.Response.SkipBody = true

@@ -1,15 +1,17 @@
 package api
 
-import "github.com/halden-market/fletch/client"
+import (
+	"time"
 
-func (s *objectHandlers) where(x *exchange) *problem {
-	key, p := x.key()
-	if p != nil {
-		return p
-	}
-	found := s.backend.Where(key, x.timeout)
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// where tells which proxy holds a key, and by which way it is found.
+func (s *adminHandlers) where(key object.Key, timeout time.Duration) (client.Location, *problem) {
+	found := s.backend.Where(key, timeout)
 	if p := fromRequest(found.Status, "", found.RetryAtOnce); p != nil {
-		return p
+		return client.Location{}, p
 	}
 	n := namer{s.backend.Atlas()}
 	location := client.Location{Exists: found.Exists, Moves: uint64(found.Moves), Path: n.proxies(found.Path), Way: n.proxies(found.Way)}
@@ -18,5 +20,5 @@ func (s *objectHandlers) where(x *exchange) *problem {
 	if known := n.Proxy(holder); known != nil {
 		location.Region = n.region(known.Region)
 	}
-	return x.answerWith(location)
+	return location, nil
 }

@@ -33,8 +33,13 @@ func newWindow() (w window) {
 	return w
 }
 
+// submitter runs an operation, and returns soon after its timeout.
+type submitter interface {
+	Submit(op *object.Operation, timeout time.Duration) node.Answer
+}
+
 // submit passes an operation on to the backend in its turn.
-func (w *window) submit(backend Backend, op *object.Operation, timeout time.Duration) node.Answer {
+func (w *window) submit(backend submitter, op *object.Operation, timeout time.Duration) node.Answer {
 	size := op.Size()
 	if size <= budget.Bulk {
 		return backend.Submit(op, timeout)

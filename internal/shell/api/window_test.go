@@ -10,7 +10,7 @@ import (
 )
 
 // slowBackend takes a second over every operation.
-type slowBackend struct{ Backend }
+type slowBackend struct{}
 
 func (slowBackend) Submit(*object.Operation, time.Duration) node.Answer {
 	time.Sleep(time.Second)

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+)
+
+func (s *Server) authenticate(x *exchange) *problem {
+	// A browser that goes back in its history would answer a read from its cache. And some answers have secrets.
+	x.Response.Header.Set("Cache-Control", "no-store")
+	scheme, secret, _ := bytes.Cut(x.header("Authorization"), []byte(" "))
+	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(secret) == 0 {
+		return unauthorized.because("send a token, as Authorization: Bearer TOKEN")
+	}
+	checkedAt, p := s.auth.authenticate(&x.incoming, secret)
+	if p != nil {
+		return p
+	}
+	if x.identity != nil {
+		// Her client dates its operation IDs by this, since nobody looks after her device's clock.
+		x.Response.Header.Set("Fletch-Time", strconv.FormatInt(int64(checkedAt), 10))
+	}
+	return s.admitCaller(x)
+}
+
+// admitCaller counts a request and its connection for their caller, within that caller's limits.
+func (s *Server) admitCaller(x *exchange) *problem {
+	token := x.token
+	x.conn.socket.stopTiming()
+	x.conn.socket.caller = caller{token: token.Name}
+	if !x.conn.hasShown(token) {
+		if p := s.claimConnection(x); p != nil {
+			return p
+		}
+	}
+	if token.Rate == 0 {
+		return nil
+	}
+	if wait := s.rates.admit(token.Name, token.Rate, x.Time()); wait > 0 {
+		s.metrics.overRate.Inc()
+		p := rateLimited.because("this caller may send this proxy %d requests a second", token.Rate)
+		p.retryAfter = wait
+		return p
+	}
+	return nil
+}
+
+func (s *Server) claimConnection(x *exchange) *problem {
+	shown := x.credential()
+	if !s.conns.claim(x.connection, shown) {
+		s.metrics.overShare.Inc()
+		x.SetConnectionClose()
+		return rateLimited.because("this caller has %d connections in use at this proxy, and may have no more", x.token.Connections)
+	}
+	if s.auth.revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
+		x.SetConnectionClose()
+	}
+	x.conn.token = cmp.Or(x.conn.token, shown.owner().group)
+	return nil
+}
+
+func whoami(x *exchange) *problem {
+	answer := client.Caller{Token: x.token.Name, Expires: describeToken(*x.token).Expires}
+	if x.identity != nil {
+		answer = client.Caller{Sub: x.identity.User.Subject, Claims: map[string]string{}, Expires: answer.Expires}
+		for _, claim := range x.identity.User.Claims {
+			answer.Claims[claim.Name] = claim.Value
+		}
+	}
+	return x.answerWith(answer)
+}
+
+// dismissEvery is how often the atlas is looked at for tokens that have been revoked.
+const dismissEvery = time.Second
+
+// dismissRevoked ends the connections of revoked tokens, until done is closed. They could
+// otherwise be kept open for ever, with requests that need no token.
+func (s *Server) dismissRevoked(done <-chan struct{}) {
+	ticker := time.NewTicker(dismissEvery)
+	defer ticker.Stop()
+	var seen *atlas.Atlas
+	for {
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+		}
+		if current := s.backend.Atlas(); current != seen {
+			seen = current
+			s.conns.dismiss(s.auth.revoked)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// atDoor makes a handler's requests pass the door. Usual is their priority, unless a module or the caller says otherwise.
+func (s *Server) atDoor(usual object.Priority, handle handler) handler {
+	return func(x *exchange) *problem {
+		if p := x.parsePriority(); p != nil {
+			return p
+		}
+		claim := admission.Claim{Priority: max(s.priorityOf(x, usual), x.priority), Caller: x.caller(), User: x.identity != nil, Cost: admission.ReadCost}
+		if !x.reads() {
+			claim.Cost = admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), maxTxnBody))
+		}
+		if p := s.admit(x, claim); p != nil {
+			return p
+		}
+		return handle(x)
+	}
+}
+
+// admit waits for a request's turn, or refuses it. A proxy that diverts its clients must refuse all of
+// them alike, since any other answer tells a client or a balancer that it is back. Only one that has nowhere else to go may stay.
+func (s *Server) admit(x *exchange, claim admission.Claim) (refusal *problem) {
+	if s.backend.Diverts() && len(x.header("Fletch-Last-Resort")) == 0 {
+		x.conn.socket.earnCredit()
+		return fromRequest(object.Unavailable, node.Diverting, true)
+	}
+	v, waited := s.door.pass(claim, x.timeout)
+	if v.Refused || waited > x.timeout/2+leeway { // a late poll leaves too little for the work
+		refusal = overloaded.because(doorFull)
+		refusal.retryAfter = v.RetryAfter
+		if !v.Unpaced { // or else short timeouts would be a way past the polls and the throttle alike
+			x.conn.socket.earnCredit()
+		}
+	} else if waited > 0 {
+		x.waited = waited
+		x.timeout = max(x.timeout-waited, time.Millisecond)
+	}
+	return refusal
+}
+
+// priorityOf is the declared priority of the procedure that a request calls, or else the usual.
+func (s *Server) priorityOf(x *exchange, usual object.Priority) object.Priority {
+	if declared, is := s.rules.current().priorities[x.name()]; is && bytes.HasPrefix(x.URI().PathOriginal(), []byte("/v1/call/")) {
+		return declared
+	}
+	return usual
+}
+
+func (x *exchange) parsePriority() *problem {
+	text := x.header("Fletch-Priority")
+	if len(text) == 0 {
+		return nil
+	}
+	priority, known := object.ParsePriority(string(text))
+	if !known {
+		return invalid.because("Fletch-Priority is high, normal or low, not %.40q", text)
+	}
+	x.priority = priority
+	return nil
+}

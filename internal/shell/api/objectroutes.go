@@ -1,0 +1,200 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// These handlers only translate: from a path and headers to a call of the runner, and from its result to an answer.
+
+func (s *Server) get(x *exchange) *problem {
+	key, p := x.key()
+	if p != nil {
+		return p
+	}
+	value, p := s.objects.get(&x.incoming, key)
+	s.describeRun(x)
+	if p != nil {
+		return p
+	}
+	x.setETag(value.Version)
+	x.answer(append(appendValue(appendKey(x.scratch.out[:0], key), value), '}'))
+	return nil
+}
+
+// write puts or deletes one object.
+func (s *Server) write(x *exchange) *problem {
+	key, p := x.key()
+	if p != nil {
+		return p
+	}
+	conditions, p := parseConditions(x)
+	if p != nil {
+		return p
+	}
+	run := s.objects.put
+	if x.IsDelete() {
+		run = s.objects.delete
+	}
+	version, p := run(&x.incoming, key, conditions)
+	s.describeRun(x)
+	if p != nil {
+		return p
+	}
+	if !x.IsDelete() {
+		x.setETag(version)
+	}
+	x.answer(append(appendVersion(appendKey(x.scratch.out[:0], key), version), '}'))
+	return nil
+}
+
+func (s *Server) txn(x *exchange) *problem {
+	p := s.objects.txn(&x.incoming)
+	s.describeRun(x)
+	if p != nil {
+		return p
+	}
+	outcome := &x.reply.Outcome
+	x.answer(appendTxnAnswer(slices.Grow(x.scratch.out[:0], outcome.Size()+outcome.Size()/16), x.op, outcome))
+	return nil
+}
+
+func (s *Server) call(x *exchange) *problem {
+	p := s.objects.call(&x.incoming, x.name())
+	s.describeRun(x)
+	if p != nil {
+		return p
+	}
+	x.answer(appendCallAnswer(x.scratch.out[:0], x.op, &x.reply.Outcome))
+	return nil
+}
+
+func (s *Server) list(x *exchange) *problem {
+	query, p := parseQuery(x)
+	if p != nil {
+		return p
+	}
+	page, p := s.objects.list(&x.incoming, query)
+	if p != nil {
+		return p
+	}
+	x.answer(appendPage(nil, &page, query.Values))
+	return nil
+}
+
+func parseQuery(x *exchange) (node.Query, *problem) {
+	q := node.Query{Prefix: x.query("prefix"), After: object.Key(x.query("after"))}
+	var badLimit, badValues error
+	q.Limit, badLimit = strconv.Atoi(cmp.Or(x.query("limit"), strconv.Itoa(maxPage)))
+	q.Values, badValues = strconv.ParseBool(cmp.Or(x.query("values"), "false"))
+	switch {
+	case badLimit != nil || q.Limit < 1 || q.Limit > maxPage:
+		return q, invalid.because("limit is a number from 1 to %d", maxPage)
+	case badValues != nil:
+		return q, invalid.because("values is true or false")
+	case !isPrefix(q.Prefix):
+		return q, invalid.because("no key starts with %q", q.Prefix)
+	case !isPrefix(string(q.After)):
+		return q, invalid.because("after is a key or the beginning of one, of at most %d bytes", object.MaxKeyBytes)
+	}
+	return q, nil
+}
+
+func (s *Server) where(x *exchange) *problem {
+	key, p := x.key()
+	if p != nil {
+		return p
+	}
+	location, p := s.admin.where(key, x.timeout)
+	if p != nil {
+		return p
+	}
+	return x.answerWith(location)
+}
+
+// parseConditions reads If-Match and If-None-Match. What it cannot honour is an
+// error, because ignoring it would turn a conditional write into a blind one.
+func parseConditions(x *exchange) ([]object.Condition, *problem) {
+	var conditions []object.Condition
+	for _, tag := range x.Request.Header.PeekAll("If-Match") {
+		version, err := strconv.ParseUint(versionInTag(string(tag)), 10, 64)
+		exists := string(tag) == "*"
+		if err != nil && !exists {
+			return nil, invalid.because(`If-Match takes one version, like "7", or *`)
+		}
+		conditions = append(conditions, object.Condition{Version: object.Version(version), Exists: exists})
+	}
+	if len(conditions) > 1 {
+		return nil, invalid.because("send If-Match only once")
+	}
+	for _, tag := range x.Request.Header.PeekAll("If-None-Match") {
+		if string(tag) != "*" {
+			return nil, invalid.because("If-None-Match takes only * on a write")
+		}
+		conditions = append(conditions, object.Condition{})
+	}
+	return conditions, nil
+}
+
+// versionInTag undoes what a server does to an ETag when it compresses an answer: W/"7" and "7-gzip" are still version 7.
+func versionInTag(tag string) string {
+	version := strings.Trim(strings.TrimPrefix(tag, "W/"), `"`)
+	if plain, coding, _ := strings.Cut(version, "-"); slices.Contains([]string{"gzip", "br", "zstd", "deflate"}, coding) {
+		return plain
+	}
+	return version
+}
+
+// describeRun adds to an answer, and to the metrics, what the runner has noted of its operation or read.
+func (s *Server) describeRun(x *exchange) {
+	if !x.replied {
+		return
+	}
+	s.explainTime(x, &x.reply, x.wait)
+	s.nameHolder(x, &x.reply)
+	x.tellTime(&x.reply)
+	if x.op != nil && x.reply.Outcome.Status.Ran() {
+		s.metrics.observePhases(&x.reply, x.wait)
+	}
+}
+
+func (x *exchange) setETag(version object.Version) {
+	tag := strconv.AppendUint(append(x.scratch.out[:0], '"'), uint64(version), 10)
+	x.Response.Header.SetBytesV("ETag", append(tag, '"'))
+}
+
+// travel is the part of a wait that was not spent at the holder.
+func travel(answer *node.Answer, wait time.Duration) time.Duration {
+	return max(wait-answer.Gather-answer.Commit, 0)
+}
+
+// explainTime adds Server-Timing for a client that asks.
+func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duration) {
+	if len(x.header("Fletch-Timing")) == 0 {
+		return
+	}
+	timing := fmt.Sprintf("travel;dur=%.3f, gather;dur=%.3f, commit;dur=%.3f, total;dur=%.3f",
+		millis(travel(answer, wait)), millis(answer.Gather), millis(answer.Commit), millis(time.Since(x.Time())))
+	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil {
+		timing += fmt.Sprintf(", holder;desc=%q", holder.Name)
+	}
+	x.Response.Header.Set("Server-Timing", timing)
+}
+
+// nameHolder tells a service that asks where to send its next request for the same objects. A user
+// makes too few requests to gain from that, and her limits are counted at each proxy.
+func (s *Server) nameHolder(x *exchange, answer *node.Answer) {
+	if !answer.Direct || x.identity != nil || len(x.header("Fletch-Direct")) == 0 {
+		return
+	}
+	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil {
+		x.Response.Header.Set("Fletch-Holder", holder.URL)
+	}
+}

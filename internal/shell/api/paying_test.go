@@ -1,0 +1,50 @@
+package api
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func (h *harness) expectThrottled(t *testing.T) {
+	t.Helper()
+	defer h.server.conns.closeAll()
+	eventually(t, "the connection waited for the throttle", func() bool { return h.server.throttle.waiting() == 1 })
+}
+
+func TestOrdinaryOperationsNeverWaitForTheThrottle(t *testing.T) {
+	h := start(t, Config{})
+	w := h.dial(t)
+	h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
+	h.server.throttle.choke(time.Hour)
+	for range 50 {
+		h.expect(w.say(request("PUT /v1/objects/a", "", strings.Repeat("1", smallBody))).reply(), 200, "")
+		h.expect(w.say(head("GET /v1/objects/a")).reply(), 200, "")
+	}
+}
+
+func TestAllOtherWorkWaitsForTheThrottle(t *testing.T) {
+	const flood = 30 // these fit in one read
+	for name, text := range map[string]string{
+		"health checks": strings.Repeat("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n", flood),
+		"no token":      strings.Repeat("GET /v1/status HTTP/1.1\r\nHost: x\r\n\r\n", flood),
+		"no such path":  strings.Repeat(head("GET /nowhere"), flood),
+		"bad keys":      strings.Repeat(head("GET /v1/objects/%20"), flood),
+		"metrics":       head("GET /metrics"),
+		"status":        head("GET /v1/status"),
+		"a listing":     head("GET /v1/objects"),
+		"a large body":  request("PUT /v1/objects/a", "", strings.Repeat("1", 40_000)),
+	} {
+		if t.Failed() {
+			break // each failure takes a minute
+		}
+		t.Run(name, func(t *testing.T) {
+			h := start(t, Config{})
+			w := h.dial(t)
+			h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
+			h.server.throttle.choke(time.Hour)
+			w.say(text)
+			h.expectThrottled(t)
+		})
+	}
+}
