@@ -6,6 +6,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/tracing"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
@@ -40,9 +41,9 @@ type operationRequest struct {
 // envelope is the part of a request that is read only once it is needed.
 type envelope interface {
 	// givenID is the ID that the client has sent, if any.
-	givenID() (id operationID, given bool, p *problem)
+	givenID() (id operationID, given bool, p *problem.Problem)
 	// body reads the whole body, which is valid until the end of the request.
-	body(limit int) ([]byte, *problem)
+	body(limit int) ([]byte, *problem.Problem)
 	// traceparent is that of W3C Trace Context, or empty.
 	traceparent() []byte
 }
@@ -53,10 +54,10 @@ func (x *operationRequest) left(began time.Time) time.Duration {
 }
 
 // parseKey checks a key, and that the token may touch it.
-func (x *operationRequest) parseKey(name string) (object.Key, *problem) {
+func (x *operationRequest) parseKey(name string) (object.Key, *problem.Problem) {
 	key, err := object.ParseKey(name)
 	if err != nil {
-		return "", invalid.because("%v", err)
+		return "", problem.Invalid.Because("%v", err)
 	}
 	return key, x.mayTouch(key)
 }

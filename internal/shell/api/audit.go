@@ -4,12 +4,13 @@ import (
 	"cmp"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // logAct writes one line for each request of an admin that only she may make, unless it is a GET.
 // It goes by the route, so that no handler can forget it. It leaves out the path, where a secret
 // may have been put by mistake.
-func (s *Server) logAct(x *exchange, r *route, p *problem) {
+func (s *Server) logAct(x *exchange, r *route, p *problem.Problem) {
 	if r.scopes != atlas.ScopeAdmin || r.method == "GET" || x.token == nil || x.token.Scopes&atlas.ScopeAdmin == 0 {
 		return
 	}

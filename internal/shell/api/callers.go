@@ -8,14 +8,15 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
-func (s *Server) authenticate(x *exchange) *problem {
+func (s *Server) authenticate(x *exchange) *problem.Problem {
 	// A browser that goes back in its history would answer a read from its cache. And some answers have secrets.
 	x.Response.Header.Set("Cache-Control", "no-store")
 	scheme, secret, _ := bytes.Cut(x.header("Authorization"), []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(secret) == 0 {
-		return unauthorized.because("send a token, as Authorization: Bearer TOKEN")
+		return problem.Unauthorized.Because("send a token, as Authorization: Bearer TOKEN")
 	}
 	checkedAt, p := s.auth.authenticate(&x.incoming, secret)
 	if p != nil {
@@ -29,7 +30,7 @@ func (s *Server) authenticate(x *exchange) *problem {
 }
 
 // admitCaller counts a request and its connection for their caller, within that caller's limits.
-func (s *Server) admitCaller(x *exchange) *problem {
+func (s *Server) admitCaller(x *exchange) *problem.Problem {
 	token := x.token
 	x.conn.socket.stopTiming()
 	x.conn.socket.caller = caller{token: token.Name}
@@ -43,19 +44,19 @@ func (s *Server) admitCaller(x *exchange) *problem {
 	}
 	if wait := s.rates.admit(token.Name, token.Rate, x.Time()); wait > 0 {
 		s.metrics.overRate.Inc()
-		p := rateLimited.because("this caller may send this proxy %d requests a second", token.Rate)
-		p.retryAfter = wait
+		p := problem.RateLimited.Because("this caller may send this proxy %d requests a second", token.Rate)
+		p.RetryAfter = wait
 		return p
 	}
 	return nil
 }
 
-func (s *Server) claimConnection(x *exchange) *problem {
+func (s *Server) claimConnection(x *exchange) *problem.Problem {
 	shown := x.credential()
 	if !s.conns.claim(x.connection, shown) {
 		s.metrics.overShare.Inc()
 		x.SetConnectionClose()
-		return rateLimited.because("this caller has %d connections in use at this proxy, and may have no more", x.token.Connections)
+		return problem.RateLimited.Because("this caller has %d connections in use at this proxy, and may have no more", x.token.Connections)
 	}
 	if s.auth.revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
 		x.SetConnectionClose()
@@ -64,7 +65,7 @@ func (s *Server) claimConnection(x *exchange) *problem {
 	return nil
 }
 
-func whoami(x *exchange) *problem {
+func whoami(x *exchange) *problem.Problem {
 	answer := client.Caller{Token: x.token.Name, Expires: describeToken(*x.token).Expires}
 	if x.identity != nil {
 		answer = client.Caller{Sub: x.identity.User.Subject, Claims: map[string]string{}, Expires: answer.Expires}

@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -37,7 +38,7 @@ const anyAddress = "*"
 var signsOfResending = []string{"Origin", "Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 
 // allowForCopies makes a problem's outcome true of every copy of its request. The route is nil if it has none.
-func (s *Server) allowForCopies(x *exchange, r *route, p *problem) {
+func (s *Server) allowForCopies(x *exchange, r *route, p *problem.Problem) {
 	const caveat = "; this copy had no effect, but a balancer or a browser may have sent another that had"
 	identified := len(x.header("Idempotency-Key")) > 0
 	switch {
@@ -58,15 +59,15 @@ func (s *Server) allowForCopies(x *exchange, r *route, p *problem) {
 }
 
 // meetsEveryCopy reports whether a refusal follows from the request alone, whichever proxy has it, and whenever.
-func (x *exchange) meetsEveryCopy(r *route, p *problem) bool {
+func (x *exchange) meetsEveryCopy(r *route, p *problem.Problem) bool {
 	switch p.Code {
-	case idReused.code:
+	case problem.IdReused.Code:
 		return true
-	case invalid.code, tooLarge.code: // the core also says that for what the cluster has, and so do an admin's handlers
-		return !p.circumstantial && (r.scopes != atlas.ScopeAdmin || !x.handled)
-	case unauthorized.code:
+	case problem.Invalid.Code, problem.TooLarge.Code: // the core also says that for what the cluster has, and so do an admin's handlers
+		return !p.Circumstantial && (r.scopes != atlas.ScopeAdmin || !x.handled)
+	case problem.Unauthorized.Code:
 		return len(x.header("Authorization")) == 0 || p.Detail == users.ErrExpired.Error() && x.expiredBeforeID()
-	case forbidden.code: // a token's rights never change, but the rules for users do
+	case problem.Forbidden.Code: // a token's rights never change, but the rules for users do
 		return x.identity == nil || !x.handled
 	}
 	return false

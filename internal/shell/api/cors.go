@@ -3,6 +3,8 @@ package api
 import (
 	"net/http"
 	"slices"
+
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 const (
@@ -31,9 +33,9 @@ func (s *Server) allowOrigin(x *exchange) (allowed bool) {
 }
 
 // preflight answers a browser that asks whether it may send a request.
-func (s *Server) preflight(x *exchange) *problem {
+func (s *Server) preflight(x *exchange) *problem.Problem {
 	if !s.allowOrigin(x) {
-		return forbidden.because("the origin %.200q is not among those of `fletch cors`", x.header("Origin"))
+		return problem.Forbidden.Because("the origin %.200q is not among those of `fletch cors`", x.header("Origin"))
 	}
 	headers := &x.Response.Header
 	headers.Set("Access-Control-Allow-Methods", corsMethods)

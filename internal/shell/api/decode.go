@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 )
 
@@ -15,7 +16,7 @@ import (
 // which every step does nothing. Repeated names and bad UTF-8 are malformed.
 type reader struct {
 	decoder *decoder // nil after end
-	problem *problem
+	problem *problem.Problem
 }
 
 // decoder is held only while a body is parsed, and not while its request waits. It keeps
@@ -38,7 +39,7 @@ func decode(body []byte) reader {
 	return reader{decoder: d}
 }
 
-func (r *reader) fail(p *problem) {
+func (r *reader) fail(p *problem.Problem) {
 	if r.problem == nil {
 		r.problem = p
 	}
@@ -48,18 +49,18 @@ func (r *reader) check(err error) bool {
 	switch err {
 	case nil:
 	case io.EOF:
-		r.fail(invalid.because("the body is empty, and should be JSON"))
+		r.fail(problem.Invalid.Because("the body is empty, and should be JSON"))
 	default:
-		r.fail(invalid.because("malformed JSON: %v", err))
+		r.fail(problem.Invalid.Because("malformed JSON: %v", err))
 	}
 	return r.problem == nil
 }
 
 // end returns the problem, if any, with the whole body. It is the reader's last step.
-func (r *reader) end() *problem {
+func (r *reader) end() *problem.Problem {
 	if r.problem == nil {
 		if _, err := r.decoder.ReadToken(); err != io.EOF {
-			r.fail(invalid.because("malformed JSON: more follows the first value"))
+			r.fail(problem.Invalid.Because("malformed JSON: more follows the first value"))
 		}
 	}
 	r.decoder.reset(nil)
@@ -91,7 +92,7 @@ func (r *reader) open(want jsontext.Kind, what string) bool {
 		return false
 	}
 	if token.Kind() != want {
-		r.fail(invalid.because("%s", what))
+		r.fail(problem.Invalid.Because("%s", what))
 	}
 	return r.problem == nil
 }
@@ -113,7 +114,7 @@ func (r *reader) more() bool {
 func (r *reader) text() []byte {
 	quoted := r.raw()
 	if quoted.Kind() != '"' {
-		r.fail(invalid.because("a key is a string, not %.40s", []byte(quoted)))
+		r.fail(problem.Invalid.Because("a key is a string, not %.40s", []byte(quoted)))
 		return nil
 	}
 	if bytes.IndexByte(quoted, '\\') < 0 {
@@ -127,7 +128,7 @@ func (r *reader) text() []byte {
 func (r *reader) key() object.Key {
 	key, err := object.ParseKey(string(r.text()))
 	if err != nil {
-		r.fail(invalid.because("%v", err))
+		r.fail(problem.Invalid.Because("%v", err))
 	}
 	return key
 }
@@ -145,7 +146,7 @@ func (r *reader) keys(list []object.Key, what string) []object.Key {
 // room checks that a request with so many keys may have one more.
 func (r *reader) room(keys int) bool {
 	if keys >= object.MaxKeys {
-		r.fail(invalid.because("an operation names at most %d keys", object.MaxKeys))
+		r.fail(problem.Invalid.Because("an operation names at most %d keys", object.MaxKeys))
 	}
 	return r.problem == nil
 }
@@ -162,7 +163,7 @@ func (r *reader) compact(what string) []byte {
 		value = value.Clone() // the stored value must not keep the room of its padding
 	}
 	if len(value) > object.MaxValueBytes {
-		r.fail(tooLarge.because("%s has at most %d bytes, not %d", what, object.MaxValueBytes, len(value)))
+		r.fail(problem.TooLarge.Because("%s has at most %d bytes, not %d", what, object.MaxValueBytes, len(value)))
 	}
 	return value
 }
@@ -170,9 +171,9 @@ func (r *reader) compact(what string) []byte {
 func (r *reader) value() []byte {
 	value := r.compact("a value")
 	if value == nil {
-		r.fail(invalid.because("a value is any JSON but null; delete the key instead"))
+		r.fail(problem.Invalid.Because("a value is any JSON but null; delete the key instead"))
 	} else if err := jsonl.CheckDepth(value); err != nil {
-		r.fail(invalid.because("%v", err))
+		r.fail(problem.Invalid.Because("%v", err))
 	}
 	return value
 }

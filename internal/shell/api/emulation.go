@@ -1,6 +1,9 @@
 package api
 
-import "github.com/halden-market/fletch/internal/core/atlas"
+import (
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
+)
 
 func (s *Server) emulationRoutes() []route {
 	if s.config.Emulate == nil {
@@ -9,13 +12,13 @@ func (s *Server) emulationRoutes() []route {
 	return []route{{"PUT", "/v1/emulation", atlas.ScopeAdmin, s.metrics.other, 0, s.emulate}}
 }
 
-func (s *Server) emulate(x *exchange) *problem {
+func (s *Server) emulate(x *exchange) *problem.Problem {
 	body, p := s.body(x, smallBody)
 	if p != nil {
 		return p
 	}
 	if err := s.config.Emulate(body); err != nil {
-		return invalid.because("malformed switches: %v", err)
+		return problem.Invalid.Because("malformed switches: %v", err)
 	}
 	return healthy(x)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/webhook"
 )
 
@@ -17,7 +18,7 @@ const (
 	longestSecret  = 64
 )
 
-func (s *adminHandlers) listEndpoints(x *adminRequest) *problem {
+func (s *adminHandlers) listEndpoints(x *adminRequest) *problem.Problem {
 	endpoints := []client.Endpoint{}
 	for _, e := range s.backend.Atlas().Endpoints {
 		endpoints = append(endpoints, client.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA})
@@ -25,7 +26,7 @@ func (s *adminHandlers) listEndpoints(x *adminRequest) *problem {
 	return x.answerWith(map[string]any{"endpoints": endpoints})
 }
 
-func (s *adminHandlers) putEndpoint(x *adminRequest) *problem {
+func (s *adminHandlers) putEndpoint(x *adminRequest) *problem.Problem {
 	var spec client.Endpoint
 	if p := s.readSpec(x, &spec); p != nil {
 		return p
@@ -43,27 +44,27 @@ func (s *adminHandlers) putEndpoint(x *adminRequest) *problem {
 	if change.KeepSecret {
 		e := result.Atlas.Endpoint(change.Name)
 		if e == nil {
-			return tooOld.because("the endpoint was registered and has been removed since, so it has no secret to tell")
+			return problem.TooOld.Because("the endpoint was registered and has been removed since, so it has no secret to tell")
 		}
 		secret = e.Secret
 	}
 	return x.answerWith(client.Endpoint{Name: change.Name, URL: change.URL, CA: change.CA, Secret: encodeSecret(secret)})
 }
 
-func checkEndpoint(name string, spec client.Endpoint) (*atlas.EndpointChange, *problem) {
+func checkEndpoint(name string, spec client.Endpoint) (*atlas.EndpointChange, *problem.Problem) {
 	change := &atlas.EndpointChange{Name: name, URL: spec.URL, CA: spec.CA, KeepSecret: spec.Secret == ""}
 	if !IsName(name) || spec.Name != "" {
-		return nil, invalid.because("an endpoint's name is in the path, and has up to 64 of A-Z a-z 0-9 _ -")
+		return nil, problem.Invalid.Because("an endpoint's name is in the path, and has up to 64 of A-Z a-z 0-9 _ -")
 	}
 	if err := webhook.Check(spec.URL, spec.CA); err != nil {
-		return nil, invalid.because("%v", err)
+		return nil, problem.Invalid.Because("%v", err)
 	}
 	if change.KeepSecret {
 		change.Secret = make([]byte, 32)
 		_, _ = rand.Read(change.Secret) // it never fails
 		return change, nil
 	}
-	var p *problem
+	var p *problem.Problem
 	change.Secret, p = decodeSecret(spec.Secret)
 	return change, p
 }
@@ -72,16 +73,16 @@ func encodeSecret(secret []byte) string {
 	return secretPrefix + base64.StdEncoding.EncodeToString(secret)
 }
 
-func decodeSecret(text string) ([]byte, *problem) {
+func decodeSecret(text string) ([]byte, *problem.Problem) {
 	encoded, prefixed := strings.CutPrefix(text, secretPrefix)
 	secret, err := base64.StdEncoding.DecodeString(encoded)
 	if !prefixed || err != nil || len(secret) < shortestSecret || len(secret) > longestSecret {
-		return nil, invalid.because("a secret is %s and %d to %d bytes in base64", secretPrefix, shortestSecret, longestSecret)
+		return nil, problem.Invalid.Because("a secret is %s and %d to %d bytes in base64", secretPrefix, shortestSecret, longestSecret)
 	}
 	return secret, nil
 }
 
-func (s *adminHandlers) removeEndpoint(x *adminRequest) *problem {
+func (s *adminHandlers) removeEndpoint(x *adminRequest) *problem.Problem {
 	name := x.name()
 	return s.change(x, atlas.Command{RemoveEndpoint: name}, "remove endpoint", name, "there is now no endpoint named %s")
 }

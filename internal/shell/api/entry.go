@@ -7,11 +7,12 @@ import (
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // atDoor makes a handler's requests pass the door. Usual is their priority, unless a module or the caller says otherwise.
 func (s *Server) atDoor(usual object.Priority, handle handler) handler {
-	return func(x *exchange) *problem {
+	return func(x *exchange) *problem.Problem {
 		if p := x.parsePriority(); p != nil {
 			return p
 		}
@@ -28,15 +29,15 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 
 // admit waits for a request's turn, or refuses it. A proxy that diverts its clients must refuse all of
 // them alike, since any other answer tells a client or a balancer that it is back. Only one that has nowhere else to go may stay.
-func (s *Server) admit(x *exchange, claim admission.Claim) (refusal *problem) {
+func (s *Server) admit(x *exchange, claim admission.Claim) (refusal *problem.Problem) {
 	if s.backend.Diverts() && len(x.header("Fletch-Last-Resort")) == 0 {
 		x.conn.socket.earnCredit()
-		return fromRequest(object.Unavailable, node.Diverting, true)
+		return problem.FromRequest(object.Unavailable, node.Diverting, true)
 	}
 	v, waited := s.door.pass(claim, x.timeout)
 	if v.Refused || waited > x.timeout/2+leeway { // a late poll leaves too little for the work
-		refusal = overloaded.because(doorFull)
-		refusal.retryAfter = v.RetryAfter
+		refusal = problem.Overloaded.Because(doorFull)
+		refusal.RetryAfter = v.RetryAfter
 		if !v.Unpaced { // or else short timeouts would be a way past the polls and the throttle alike
 			x.conn.socket.earnCredit()
 		}
@@ -55,14 +56,14 @@ func (s *Server) priorityOf(x *exchange, usual object.Priority) object.Priority 
 	return usual
 }
 
-func (x *exchange) parsePriority() *problem {
+func (x *exchange) parsePriority() *problem.Problem {
 	text := x.header("Fletch-Priority")
 	if len(text) == 0 {
 		return nil
 	}
 	priority, known := object.ParsePriority(string(text))
 	if !known {
-		return invalid.because("Fletch-Priority is high, normal or low, not %.40q", text)
+		return problem.Invalid.Because("Fletch-Priority is high, normal or low, not %.40q", text)
 	}
 	x.priority = priority
 	return nil

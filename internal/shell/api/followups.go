@@ -9,18 +9,19 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // followUpStates are in the order of node.FollowUpState.
 var followUpStates = []client.FollowUpState{client.Pending, client.Late, client.Failed}
 
-func (s *adminHandlers) listFollowUps(x *adminRequest) *problem {
+func (s *adminHandlers) listFollowUps(x *adminRequest) *problem.Problem {
 	query, p := parseFollowUpQuery(x)
 	if p != nil {
 		return p
 	}
 	found := s.backend.FollowUps(query, x.timeout)
-	if p := fromCore(found.Status, ""); p != nil {
+	if p := problem.FromCore(found.Status, ""); p != nil {
 		return p
 	}
 	page := client.FollowUpPage{
@@ -41,14 +42,14 @@ func (s *adminHandlers) listFollowUps(x *adminRequest) *problem {
 	return x.answerWith(page)
 }
 
-func parseFollowUpQuery(x *adminRequest) (q node.FollowUpQuery, p *problem) {
+func parseFollowUpQuery(x *adminRequest) (q node.FollowUpQuery, p *problem.Problem) {
 	state := slices.Index(followUpStates, cmp.Or(client.FollowUpState(x.query("state")), client.Pending))
 	limit, err := strconv.Atoi(cmp.Or(x.query("limit"), "100"))
 	switch {
 	case state < 0:
-		return q, invalid.because("state is pending, late or failed")
+		return q, problem.Invalid.Because("state is pending, late or failed")
 	case err != nil || limit < 0 || limit > maxPage:
-		return q, invalid.because("limit is a number from 0 to %d", maxPage)
+		return q, problem.Invalid.Because("limit is a number from 0 to %d", maxPage)
 	}
 	q = node.FollowUpQuery{State: node.FollowUpState(state), Limit: limit}
 	if after := x.query("after"); after != "" {
@@ -57,31 +58,31 @@ func parseFollowUpQuery(x *adminRequest) (q node.FollowUpQuery, p *problem) {
 	return q, p
 }
 
-func parseFollowUpID(text string) (object.OpID, *problem) {
+func parseFollowUpID(text string) (object.OpID, *problem.Problem) {
 	id, err := object.ParseOpID(text)
 	if err != nil {
-		return id, invalid.because("%.80q is not the ID of a follow-up", text)
+		return id, problem.Invalid.Because("%.80q is not the ID of a follow-up", text)
 	}
 	return id, nil
 }
 
-func (s *adminHandlers) followUpOutcome(x *adminRequest) *problem {
+func (s *adminHandlers) followUpOutcome(x *adminRequest) *problem.Problem {
 	id, p := parseFollowUpID(x.name())
 	if p != nil {
 		return p
 	}
 	key, err := object.ParseKey(x.query("key"))
 	if err != nil {
-		return invalid.because("give the call's first key as ?key=: %v", err)
+		return problem.Invalid.Because("give the call's first key as ?key=: %v", err)
 	}
 	x.readOnly = true
 	x.connection.beginOperation()
 	outcome := s.backend.Outcome(id, key, x.timeout).Outcome
 	switch {
 	case outcome.Status == object.NoProcedure:
-		return notFound.because("no call with that ID and first key has run; it may be pending, have failed, or have been dropped")
+		return problem.NotFound.Because("no call with that ID and first key has run; it may be pending, have failed, or have been dropped")
 	case !outcome.Status.Ran():
-		return fromCore(outcome.Status, outcome.Detail)
+		return problem.FromCore(outcome.Status, outcome.Detail)
 	}
 	answer := client.FollowUpOutcome{
 		Rejected: outcome.Status != object.Succeeded, Detail: outcome.Detail, Result: appendJSON(nil, outcome.Result),
@@ -93,16 +94,16 @@ func (s *adminHandlers) followUpOutcome(x *adminRequest) *problem {
 	return x.answerWith(answer)
 }
 
-func (s *adminHandlers) retryFollowUp(x *adminRequest) *problem {
+func (s *adminHandlers) retryFollowUp(x *adminRequest) *problem.Problem {
 	return s.step(x, object.RetryFollowUp, "retry follow-up")
 }
 
-func (s *adminHandlers) dropFollowUp(x *adminRequest) *problem {
+func (s *adminHandlers) dropFollowUp(x *adminRequest) *problem.Problem {
 	return s.step(x, object.DropFollowUp, "drop follow-up")
 }
 
 // step is a write of the carrier like any other, with an ID and a receipt, but it leaves the carrier's version as it is.
-func (s *adminHandlers) step(x *adminRequest, action object.Action, verb string) *problem {
+func (s *adminHandlers) step(x *adminRequest, action object.Action, verb string) *problem.Problem {
 	id, p := parseFollowUpID(x.name())
 	if p != nil {
 		return p
@@ -110,10 +111,10 @@ func (s *adminHandlers) step(x *adminRequest, action object.Action, verb string)
 	x.act = act{verb, id.String()}
 	carrier := x.query("carrier")
 	if _, err := object.ParseKey(strings.TrimPrefix(carrier, object.ReservedPrefix)); err != nil {
-		return invalid.because("give the carrier that the listing shows, as ?carrier=")
+		return problem.Invalid.Because("give the carrier that the listing shows, as ?carrier=")
 	}
 	op := &object.Operation{Keys: []object.Key{object.Key(carrier)}, Writes: 1, Step: &object.Step{Action: action, FollowUp: id}}
-	if _, p := s.objects.submit(x.operationRequest, op, conditionFailed); p != nil {
+	if _, p := s.objects.submit(x.operationRequest, op, problem.ConditionFailed); p != nil {
 		return p
 	}
 	return x.answerWith(map[string]bool{"ok": true})

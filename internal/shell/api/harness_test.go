@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // harness is a server on a fake. It records its exchanges for test/openapi.
@@ -97,7 +98,7 @@ func (h *harness) RoundTrip(req *http.Request) (*http.Response, error) {
 type reply struct {
 	*http.Response
 	body    string
-	problem problem
+	problem problem.Problem
 }
 
 // send makes one request, like "PUT /v1/objects/a", as the admin unless the

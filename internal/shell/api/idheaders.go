@@ -3,20 +3,22 @@ package api
 import (
 	"strconv"
 	"strings"
+
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // givenID is the ID that the client has sent. A blank one is an error, since its sender believes that she may retry.
-func (x *exchange) givenID() (id operationID, given bool, p *problem) {
+func (x *exchange) givenID() (id operationID, given bool, p *problem.Problem) {
 	texts := x.Request.Header.PeekAll("Idempotency-Key")
 	if len(texts) == 0 {
 		return id, false, nil
 	}
 	if len(texts) > 1 {
-		return id, false, invalid.because("send Idempotency-Key only once")
+		return id, false, problem.Invalid.Because("send Idempotency-Key only once")
 	}
 	id, err := parseOperationID(strings.Trim(string(texts[0]), `"`))
 	if err != nil {
-		return id, false, invalid.because("Idempotency-Key: %v", err)
+		return id, false, problem.Invalid.Because("Idempotency-Key: %v", err)
 	}
 	return id, true, nil
 }

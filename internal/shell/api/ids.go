@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // operationID is an ID as clients write it: a UUIDv7, and after a dot the epoch in which it was made, unless that is 0.
@@ -49,7 +50,7 @@ func (s *objectHandlers) invent(x *operationRequest) {
 }
 
 // beforeRecovery explains a 410 for an ID of an earlier epoch.
-func beforeRecovery(current object.Epoch) *problem {
-	return oldEpoch.because("one of these objects was recovered after a loss, and this ID does not show that it was made since, so it may have run before. "+
+func beforeRecovery(current object.Epoch) *problem.Problem {
+	return problem.OldEpoch.Because("one of these objects was recovered after a loss, and this ID does not show that it was made since, so it may have run before. "+
 		"If it is new, or the objects show that it did not run, send a new UUIDv7 with the epoch at its end, as Idempotency-Key: UUID.%d, or send no ID", current)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -19,7 +20,7 @@ const (
 	maxIssuerBody          = 64 << 10
 )
 
-func (s *adminHandlers) listIssuers(x *adminRequest) *problem {
+func (s *adminHandlers) listIssuers(x *adminRequest) *problem.Problem {
 	issuers := []client.Issuer{}
 	for _, issuer := range s.backend.Atlas().Issuers {
 		issuers = append(issuers, describeIssuer(&issuer))
@@ -33,7 +34,7 @@ func describeIssuer(i *atlas.Issuer) client.Issuer {
 	}}
 }
 
-func (s *adminHandlers) putIssuer(x *adminRequest) *problem {
+func (s *adminHandlers) putIssuer(x *adminRequest) *problem.Problem {
 	var spec client.IssuerSpec
 	if p := s.readJSON(x, maxIssuerBody, &spec); p != nil {
 		return p
@@ -59,7 +60,7 @@ func (s *adminHandlers) putIssuer(x *adminRequest) *problem {
 	} else {
 		keys, err := s.findKeys(ctx, issuer, spec.JWKS)
 		if err = cmp.Or(err, keys.Check()); err != nil {
-			return invalid.because("cannot get the issuer's keys: %v", err)
+			return problem.Invalid.Because("cannot get the issuer's keys: %v", err)
 		}
 		issuer.Keys, leftOut = keys.Stored, keys.LeftOut
 	}
@@ -78,23 +79,23 @@ func (s *adminHandlers) putIssuer(x *adminRequest) *problem {
 	return x.answerWith(answer)
 }
 
-func checkIssuer(name string, spec *client.IssuerSpec) *problem {
+func checkIssuer(name string, spec *client.IssuerSpec) *problem.Problem {
 	switch {
 	case !IsName(name) || spec.Namespace != "" && !IsName(spec.Namespace):
-		return invalid.because("an issuer's name, and its namespace, have up to 64 of A-Z a-z 0-9 _ -")
+		return problem.Invalid.Because("an issuer's name, and its namespace, have up to 64 of A-Z a-z 0-9 _ -")
 	case spec.Issuer == "":
-		return invalid.because(`issuer is what its tokens have as "iss"`)
+		return problem.Invalid.Because(`issuer is what its tokens have as "iss"`)
 	case len(spec.Audiences) == 0 || slices.Contains(spec.Audiences, ""):
-		return invalid.because(`audiences are what its tokens may have as "aud"; without one, tokens for any other service would do`)
+		return problem.Invalid.Because(`audiences are what its tokens may have as "aud"; without one, tokens for any other service would do`)
 	case spec.JWKSURL != "" && spec.JWKS != nil:
-		return invalid.because("give jwks_url or jwks, not both")
+		return problem.Invalid.Because("give jwks_url or jwks, not both")
 	}
 	return checkLimits(spec.Rate, spec.Connections)
 }
 
-func checkLimits(rate, connections int) *problem {
+func checkLimits(rate, connections int) *problem.Problem {
 	if min(rate, connections) < 0 || max(rate, connections) > maxLimit {
-		return invalid.because("rate and connections are from 1 to %d", maxLimit)
+		return problem.Invalid.Because("rate and connections are from 1 to %d", maxLimit)
 	}
 	return nil
 }
@@ -116,7 +117,7 @@ func (s *adminHandlers) findKeys(ctx context.Context, issuer *atlas.Issuer, give
 	return users.FetchKeys(ctx, issuer.KeysURL, known)
 }
 
-func (s *adminHandlers) removeIssuer(x *adminRequest) *problem {
+func (s *adminHandlers) removeIssuer(x *adminRequest) *problem.Problem {
 	name := x.name()
 	return s.change(x, atlas.Command{RemoveIssuer: name}, "remove issuer", name, "there is now no issuer named %s")
 }

@@ -7,24 +7,25 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // maxPage is the most keys in a page of a listing, and the default.
 const maxPage = 1000
 
-func (s *objectHandlers) list(x *operationRequest, query node.Query) (node.Page, *problem) {
+func (s *objectHandlers) list(x *operationRequest, query node.Query) (node.Page, *problem.Problem) {
 	if !x.covers(query.Prefix) {
-		return node.Page{}, forbidden.because("the token may list only within %q", x.token.Prefixes)
+		return node.Page{}, problem.Forbidden.Because("the token may list only within %q", x.token.Prefixes)
 	}
 	began, slots := time.Now(), s.listings.of(x.token.Name)
 	select {
 	case slots <- struct{}{}:
 		defer func() { <-slots }()
 	case <-time.After(x.timeout / 2):
-		return node.Page{}, overloaded.because("a token gets %d pages at a time from a proxy, and too many are waiting", pagesAtOnce)
+		return node.Page{}, problem.Overloaded.Because("a token gets %d pages at a time from a proxy, and too many are waiting", pagesAtOnce)
 	}
 	page := s.backend.List(query, x.left(began))
-	return page, fromRequest(page.Status, "", page.RetryAtOnce)
+	return page, problem.FromRequest(page.Status, "", page.RetryAtOnce)
 }
 
 // isPrefix reports whether some key starts with s.

@@ -10,11 +10,12 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // These handlers only translate: from a path and headers to a call of the runner, and from its result to an answer.
 
-func (s *Server) get(x *exchange) *problem {
+func (s *Server) get(x *exchange) *problem.Problem {
 	key, p := x.key()
 	if p != nil {
 		return p
@@ -30,7 +31,7 @@ func (s *Server) get(x *exchange) *problem {
 }
 
 // write puts or deletes one object.
-func (s *Server) write(x *exchange) *problem {
+func (s *Server) write(x *exchange) *problem.Problem {
 	key, p := x.key()
 	if p != nil {
 		return p
@@ -55,7 +56,7 @@ func (s *Server) write(x *exchange) *problem {
 	return nil
 }
 
-func (s *Server) txn(x *exchange) *problem {
+func (s *Server) txn(x *exchange) *problem.Problem {
 	p := s.objects.txn(&x.incoming)
 	s.describeRun(x)
 	if p != nil {
@@ -66,7 +67,7 @@ func (s *Server) txn(x *exchange) *problem {
 	return nil
 }
 
-func (s *Server) call(x *exchange) *problem {
+func (s *Server) call(x *exchange) *problem.Problem {
 	p := s.objects.call(&x.incoming, x.name())
 	s.describeRun(x)
 	if p != nil {
@@ -76,7 +77,7 @@ func (s *Server) call(x *exchange) *problem {
 	return nil
 }
 
-func (s *Server) list(x *exchange) *problem {
+func (s *Server) list(x *exchange) *problem.Problem {
 	query, p := parseQuery(x)
 	if p != nil {
 		return p
@@ -89,25 +90,25 @@ func (s *Server) list(x *exchange) *problem {
 	return nil
 }
 
-func parseQuery(x *exchange) (node.Query, *problem) {
+func parseQuery(x *exchange) (node.Query, *problem.Problem) {
 	q := node.Query{Prefix: x.query("prefix"), After: object.Key(x.query("after"))}
 	var badLimit, badValues error
 	q.Limit, badLimit = strconv.Atoi(cmp.Or(x.query("limit"), strconv.Itoa(maxPage)))
 	q.Values, badValues = strconv.ParseBool(cmp.Or(x.query("values"), "false"))
 	switch {
 	case badLimit != nil || q.Limit < 1 || q.Limit > maxPage:
-		return q, invalid.because("limit is a number from 1 to %d", maxPage)
+		return q, problem.Invalid.Because("limit is a number from 1 to %d", maxPage)
 	case badValues != nil:
-		return q, invalid.because("values is true or false")
+		return q, problem.Invalid.Because("values is true or false")
 	case !isPrefix(q.Prefix):
-		return q, invalid.because("no key starts with %q", q.Prefix)
+		return q, problem.Invalid.Because("no key starts with %q", q.Prefix)
 	case !isPrefix(string(q.After)):
-		return q, invalid.because("after is a key or the beginning of one, of at most %d bytes", object.MaxKeyBytes)
+		return q, problem.Invalid.Because("after is a key or the beginning of one, of at most %d bytes", object.MaxKeyBytes)
 	}
 	return q, nil
 }
 
-func (s *Server) where(x *exchange) *problem {
+func (s *Server) where(x *exchange) *problem.Problem {
 	key, p := x.key()
 	if p != nil {
 		return p
@@ -121,22 +122,22 @@ func (s *Server) where(x *exchange) *problem {
 
 // parseConditions reads If-Match and If-None-Match. What it cannot honour is an
 // error, because ignoring it would turn a conditional write into a blind one.
-func parseConditions(x *exchange) ([]object.Condition, *problem) {
+func parseConditions(x *exchange) ([]object.Condition, *problem.Problem) {
 	var conditions []object.Condition
 	for _, tag := range x.Request.Header.PeekAll("If-Match") {
 		version, err := strconv.ParseUint(versionInTag(string(tag)), 10, 64)
 		exists := string(tag) == "*"
 		if err != nil && !exists {
-			return nil, invalid.because(`If-Match takes one version, like "7", or *`)
+			return nil, problem.Invalid.Because(`If-Match takes one version, like "7", or *`)
 		}
 		conditions = append(conditions, object.Condition{Version: object.Version(version), Exists: exists})
 	}
 	if len(conditions) > 1 {
-		return nil, invalid.because("send If-Match only once")
+		return nil, problem.Invalid.Because("send If-Match only once")
 	}
 	for _, tag := range x.Request.Header.PeekAll("If-None-Match") {
 		if string(tag) != "*" {
-			return nil, invalid.because("If-None-Match takes only * on a write")
+			return nil, problem.Invalid.Because("If-None-Match takes only * on a write")
 		}
 		conditions = append(conditions, object.Condition{})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 func TestAnObjectsLife(t *testing.T) {
@@ -99,20 +100,20 @@ func TestMadeUpIDsFollowTheClustersClock(t *testing.T) {
 
 func TestEveryStatusHasItsOutcome(t *testing.T) {
 	h := start(t, Config{})
-	for status, want := range map[object.Status]kind{
-		object.Rejected:        {status: 409, outcome: "rejected"},
-		object.ConditionFailed: {status: 409, outcome: "rejected"},
-		object.Invalid:         {status: 400, outcome: "refused"},
-		object.NoProcedure:     {status: 404, outcome: "refused"},
-		object.IDReused:        {status: 422, outcome: "refused"},
-		object.Overloaded:      {status: 429, outcome: "refused"},
-		object.Unavailable:     {status: 503, outcome: "refused"},
-		object.TimedOut:        {status: 504, outcome: "unknown"},
-		object.TooOld:          {status: 410, outcome: "unknown"},
-		object.TooOld + 1:      {status: 500, outcome: "unknown"},
+	for status, want := range map[object.Status]problem.Kind{
+		object.Rejected:        {Status: 409, Outcome: "rejected"},
+		object.ConditionFailed: {Status: 409, Outcome: "rejected"},
+		object.Invalid:         {Status: 400, Outcome: "refused"},
+		object.NoProcedure:     {Status: 404, Outcome: "refused"},
+		object.IDReused:        {Status: 422, Outcome: "refused"},
+		object.Overloaded:      {Status: 429, Outcome: "refused"},
+		object.Unavailable:     {Status: 503, Outcome: "refused"},
+		object.TimedOut:        {Status: 504, Outcome: "unknown"},
+		object.TooOld:          {Status: 410, Outcome: "unknown"},
+		object.TooOld + 1:      {Status: 500, Outcome: "unknown"},
 	} {
 		h.play(script{fail: status})
-		r := h.expect(h.send("POST /v1/call/counter.add", `{"write":["a"]}`), want.status, `"outcome":"`+string(want.outcome))
+		r := h.expect(h.send("POST /v1/call/counter.add", `{"write":["a"]}`), want.Status, `"outcome":"`+string(want.Outcome))
 		if r.problem.ID == "" || r.problem.ID != r.Header.Get("Idempotency-Key") {
 			t.Errorf("a %d does not tell its ID", r.StatusCode)
 		}

@@ -17,23 +17,23 @@ func ReadCall(name string, body []byte, user *object.User) (*object.Operation, *
 		limit = smallBody
 	}
 	if len(body) > limit {
-		return nil, bodyTooLarge(limit, len(body)).asError()
+		return nil, bodyTooLarge(limit, len(body)).AsError()
 	}
 	module, function, _ := strings.Cut(name, ".")
 	r := decode(body)
 	op := parseCall(&r, &object.Call{Module: module, Function: function})
 	op.User = user
-	return op, r.end().asError()
+	return op, r.end().AsError()
 }
 
 // MayCall checks a user's call against the rules of its module.
 func MayCall(rules *allow.Rules, op *object.Operation) *client.Error {
-	return forbidCall(rules, op).asError()
+	return forbidCall(rules, op).AsError()
 }
 
 // ReadValue reads the body of a put, and returns what is stored.
 func ReadValue(body []byte) ([]byte, *client.Error) {
 	r := decode(body)
 	value := r.value()
-	return value, r.end().asError()
+	return value, r.end().AsError()
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // A receipt recognizes a repeated request by the fingerprint of its operation, so nothing here may
@@ -24,7 +25,7 @@ func parseCall(r *reader, call *object.Call) *object.Operation {
 		case "args":
 			call.Args = r.compact("args")
 		default:
-			r.fail(invalid.because("a call has write, read and args, but no %.40q", name))
+			r.fail(problem.Invalid.Because("a call has write, read and args, but no %.40q", name))
 		}
 	}
 	keys := slices.Concat(writes, reads)
@@ -36,14 +37,14 @@ func parseCall(r *reader, call *object.Call) *object.Operation {
 func checkDistinct(r *reader, keys []object.Key) {
 	for i, key := range keys {
 		if slices.Contains(keys[:i], key) {
-			r.fail(invalid.because("the key %q is named twice", key))
+			r.fail(problem.Invalid.Because("the key %q is named twice", key))
 		}
 	}
 }
 
 func checkCount(r *reader, keys []object.Key) {
 	if r.room(len(keys)-1) && len(keys) == 0 {
-		r.fail(invalid.because("an operation names at least one key"))
+		r.fail(problem.Invalid.Because("an operation names at least one key"))
 	}
 }
 
@@ -75,7 +76,7 @@ func parseTxn(r *reader) *object.Operation {
 		case "delete":
 			t.deletes = r.keys(nil, "delete is an array of keys")
 		default:
-			r.fail(invalid.because("a txn has if, get, put and delete, but no %.40q", name))
+			r.fail(problem.Invalid.Because("a txn has if, get, put and delete, but no %.40q", name))
 		}
 	}
 	return t.operation(r)
@@ -85,7 +86,7 @@ func parseVersion(r *reader) object.Version {
 	text := r.raw()
 	version, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil {
-		r.fail(invalid.because("a version is a whole number, not %.40s", []byte(text)))
+		r.fail(problem.Invalid.Because("a version is a whole number, not %.40s", []byte(text)))
 	}
 	return object.Version(version)
 }
@@ -120,8 +121,8 @@ func (t *txnRequest) operation(r *reader) *object.Operation {
 	return &object.Operation{Keys: keys, Writes: uint8(writes), Txn: txn}
 }
 
-func bodyTooLarge(limit, length int) *problem {
-	return tooLarge.because("this request's body has at most %d bytes, not %d", limit, length)
+func bodyTooLarge(limit, length int) *problem.Problem {
+	return problem.TooLarge.Because("this request's body has at most %d bytes, not %d", limit, length)
 }
 
 // IsName checks the name of a module or a token.

@@ -6,23 +6,24 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
-func (s *adminHandlers) getCORS(x *adminRequest) *problem {
+func (s *adminHandlers) getCORS(x *adminRequest) *problem.Problem {
 	return x.answerWith(client.CORS{Origins: append([]string{}, s.backend.Atlas().CORS.Origins...)})
 }
 
-func (s *adminHandlers) setCORS(x *adminRequest) *problem {
+func (s *adminHandlers) setCORS(x *adminRequest) *problem.Problem {
 	var cors client.CORS
 	if p := s.readSpec(x, &cors); p != nil {
 		return p
 	}
 	if cors.Origins == nil {
-		return invalid.because(`the body is like {"origins": ["https://shop.example"]}`)
+		return problem.Invalid.Because(`the body is like {"origins": ["https://shop.example"]}`)
 	}
 	for _, origin := range cors.Origins {
 		if origin != "*" && !isOrigin(origin) {
-			return invalid.because("an origin is * or is written as a browser sends it, like https://shop.example or http://localhost:3000, unlike %.200q", origin)
+			return problem.Invalid.Because("an origin is * or is written as a browser sends it, like https://shop.example or http://localhost:3000, unlike %.200q", origin)
 		}
 	}
 	if _, p := s.command(x, atlas.Command{SetCORS: &atlas.CORS{Origins: cors.Origins}}, "set origins", strings.Join(cors.Origins, ",")); p != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // A proxy that was frozen with its clocks has missed the recoveries and revocations since, and cannot tell by itself.
@@ -18,14 +19,14 @@ import (
 //   - Any other request waits until the core has proved its atlas, and is then judged by that.
 
 // parseSent reads the client's date for this attempt.
-func (x *exchange) parseSent() *problem {
+func (x *exchange) parseSent() *problem.Problem {
 	text := x.header("Fletch-Sent")
 	if len(text) == 0 {
 		return nil
 	}
 	sent, err := strconv.ParseUint(string(text), 10, 62)
 	if err != nil || sent == 0 {
-		return invalid.because("Fletch-Sent is the cluster's time in milliseconds since 1970, and not %.40q", text)
+		return problem.Invalid.Because("Fletch-Sent is the cluster's time in milliseconds since 1970, and not %.40q", text)
 	}
 	x.attempt.Sent = object.Millis(sent)
 	return nil
@@ -44,7 +45,7 @@ const diagnosisPatience = 500 * time.Millisecond
 
 // prove has the atlas proved for a route that needs that, and then judges the token again. A proxy that
 // can prove nothing still tells an operator why: see route.freshness.
-func (s *Server) prove(x *exchange, r *route) *problem {
+func (s *Server) prove(x *exchange, r *route) *problem.Problem {
 	if !r.needsProof() {
 		return nil
 	}
@@ -55,7 +56,7 @@ func (s *Server) prove(x *exchange, r *route) *problem {
 	}
 	x.conn.socket.rest()
 	if !s.backend.Prove(patience) && !optional {
-		return fromRequest(object.Unavailable, node.Unproved, true)
+		return problem.FromRequest(object.Unavailable, node.Unproved, true)
 	}
 	x.timeout = x.left(began)
 	return s.reauthorize(x)

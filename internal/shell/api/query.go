@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // A request is refused if its route would ignore any part of it, since it would otherwise get the answer
@@ -88,7 +90,7 @@ var inputIndex = func() map[[2]string]inputs {
 	return index
 }()
 
-func (s *Server) checkInputs(x *exchange, r *route) *problem {
+func (s *Server) checkInputs(x *exchange, r *route) *problem.Problem {
 	if x.isPreflight() || r.pattern == "/" || strings.HasPrefix(r.pattern, "/console") { // a page is the same whatever a link adds to it
 		return nil
 	}
@@ -107,68 +109,68 @@ func (s *Server) checkInputs(x *exchange, r *route) *problem {
 
 // checkTarget refuses a request whose path or query was changed on its way, if its sender has said what they were.
 // A server in between may merge slashes, resolve dots or fold case, and so turn one key or name into another.
-func (x *exchange) checkTarget() *problem {
+func (x *exchange) checkTarget() *problem.Problem {
 	sent, arrived := x.header("Fletch-Target"), x.RequestURI()
 	if len(sent) == 0 || bytes.Equal(sent, arrived) || canonicalTarget(string(sent)) == canonicalTarget(string(arrived)) {
 		return nil
 	}
-	return invalid.because("this was sent to %.400q, but a server on the way has changed that to %.400q", sent, arrived)
+	return problem.Invalid.Because("this was sent to %.400q, but a server on the way has changed that to %.400q", sent, arrived)
 }
 
-func (x *exchange) checkQuery(takes params) *problem {
+func (x *exchange) checkQuery(takes params) *problem.Problem {
 	raw := x.URI().QueryString()
 	if len(raw) == 0 {
 		return nil
 	}
 	if _, err := url.QueryUnescape(string(raw)); err != nil {
-		return invalid.because("malformed query: %v", err)
+		return problem.Invalid.Because("malformed query: %v", err)
 	}
 	args := x.QueryArgs()
 	for name, value := range args.All() {
 		switch kind := takes[string(name)]; {
 		case kind == 0 && len(takes) == 0:
-			return invalid.because("this request takes no query parameter, and has %.40q", name)
+			return problem.Invalid.Because("this request takes no query parameter, and has %.40q", name)
 		case kind == 0:
-			return invalid.because("this request has no query parameter %.40q, only %s", name, strings.Join(slices.Sorted(maps.Keys(takes)), ", "))
+			return problem.Invalid.Because("this request has no query parameter %.40q, only %s", name, strings.Join(slices.Sorted(maps.Keys(takes)), ", "))
 		case kind == several:
 		case args.Len() > 1 && len(args.PeekMultiBytes(name)) > 1:
-			return invalid.because("the query has %s more than once", name)
+			return problem.Invalid.Because("the query has %s more than once", name)
 		case kind == boolean && string(value) != "true" && string(value) != "false":
-			return invalid.because("%s is true or false, not %.40q", name, value)
+			return problem.Invalid.Because("%s is true or false, not %.40q", name, value)
 		case kind == filled && len(value) == 0:
-			return invalid.because("%s has no value in the query", name)
+			return problem.Invalid.Because("%s has no value in the query", name)
 		}
 	}
 	return nil
 }
 
 // checkConditions lets a read have If-None-Match, If-Modified-Since and Range, which caches add. The whole state answers those too.
-func (x *exchange) checkConditions(r *route) *problem {
+func (x *exchange) checkConditions(r *route) *problem.Problem {
 	has := func(header string) bool { return len(x.Request.Header.PeekAll(header)) > 0 }
 	writes := r.method != http.MethodGet
 	switch {
 	case writes && has("Content-Range"):
-		return invalid.because("a write takes a whole body, and no Content-Range")
+		return problem.Invalid.Because("a write takes a whole body, and no Content-Range")
 	case has("If-Unmodified-Since"):
-		return invalid.because("objects have versions and no dates: use If-Match on a write")
+		return problem.Invalid.Because("objects have versions and no dates: use If-Match on a write")
 	case writes && r.pattern == "/v1/objects/{key}":
 	case has("If-Match"), writes && has("If-None-Match"):
-		return invalid.because(`only the put or delete of one object takes If-Match or If-None-Match; a txn has its conditions in "if"`)
+		return problem.Invalid.Because(`only the put or delete of one object takes If-Match or If-None-Match; a txn has its conditions in "if"`)
 	}
 	return nil
 }
 
 // checkNoBody allows for the tools that always send some JSON.
-func (s *Server) checkNoBody(x *exchange) *problem {
+func (s *Server) checkNoBody(x *exchange) *problem.Problem {
 	if length := x.Request.Header.ContentLength(); length <= 0 && length != -1 {
 		return nil
 	}
 	if x.token == nil { // nothing is read for a stranger
-		return tooLarge.because("this request takes no body")
+		return problem.TooLarge.Because("this request takes no body")
 	}
 	body, p := s.body(x, smallBody)
 	if p == nil && !slices.Contains([]string{"", "{}", "null"}, string(bytes.TrimSpace(body))) {
-		return invalid.because("this request takes no body; /openapi.yaml has its parameters and headers")
+		return problem.Invalid.Because("this request takes no body; /openapi.yaml has its parameters and headers")
 	}
 	return p
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/traffic"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // reasons are all that reasonOf returns. docs/overload.md explains each.
@@ -33,13 +34,13 @@ var reasonByDetail = map[string]string{
 }
 
 // reasonOf says in a word why an operation got 429 or 503.
-func reasonOf(p *problem) string {
+func reasonOf(p *problem.Problem) string {
 	switch {
 	case p.Detail == node.Diverting:
 		return "diverted"
 	case p.Status == http.StatusServiceUnavailable:
 		return "unavailable"
-	case p.Code == rateLimited.code:
+	case p.Code == problem.RateLimited.Code:
 		return "caller"
 	}
 	return cmp.Or(reasonByDetail[p.Detail], "other")

@@ -1,5 +1,9 @@
 package api
 
+import (
+	"github.com/halden-market/fletch/internal/shell/api/problem"
+)
+
 // adminRequest is what a handler is given. Its token has the scope that the handler needs.
 type adminRequest struct {
 	*operationRequest
@@ -18,7 +22,7 @@ type message interface {
 	// line tells the request from others with the same ID and body.
 	line() (method, target []byte)
 	// answerWith encodes a value as JSON.
-	answerWith(value any) *problem
+	answerWith(value any) *problem.Problem
 	answerBytes(body []byte)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // ruleIndex has what the modules of the newest atlas allow users.
@@ -78,17 +79,17 @@ func (s *ruleSet) proceduresOf(module string) (procedures []string, found bool) 
 }
 
 // mayRead asks every module, since keys belong to none.
-func (s *ruleSet) mayRead(user *object.User, keys ...object.Key) *problem {
+func (s *ruleSet) mayRead(user *object.User, keys ...object.Key) *problem.Problem {
 	for _, key := range keys {
 		if !slices.ContainsFunc(s.modules, func(r declarations) bool { return r.MayRead(user, key) }) {
-			return forbidden.because("no rule lets this user, whose {sub} is %s, read %q", user.Subject, key)
+			return problem.Forbidden.Because("no rule lets this user, whose {sub} is %s, read %q", user.Subject, key)
 		}
 	}
 	return nil
 }
 
 // mayCall gives the same answer for a procedure that does not exist as for one that is not for users.
-func (s *ruleSet) mayCall(op *object.Operation) *problem {
+func (s *ruleSet) mayCall(op *object.Operation) *problem.Problem {
 	rules := &allow.Rules{}
 	if at := slices.IndexFunc(s.atlas.Modules, func(m atlas.Module) bool { return m.Name == op.Call.Module }); at >= 0 {
 		rules = &s.modules[at].Rules
@@ -96,15 +97,15 @@ func (s *ruleSet) mayCall(op *object.Operation) *problem {
 	return forbidCall(rules, op)
 }
 
-func forbidCall(rules *allow.Rules, op *object.Operation) *problem {
+func forbidCall(rules *allow.Rules, op *object.Operation) *problem.Problem {
 	if _, allowed := rules.MayCall(op); !allowed {
-		return forbidden.because("%.2000s", rules.Explain(op))
+		return problem.Forbidden.Because("%.2000s", rules.Explain(op))
 	}
 	return nil
 }
 
 // mayCall checks a call against the rules for users, or against a service token's procedures and prefixes.
-func (x *operationRequest) mayCall(op *object.Operation) *problem {
+func (x *operationRequest) mayCall(op *object.Operation) *problem.Problem {
 	if x.identity != nil {
 		return x.rules.mayCall(op)
 	}
@@ -113,7 +114,7 @@ func (x *operationRequest) mayCall(op *object.Operation) *problem {
 		return module == op.Call.Module && (function == "*" || function == op.Call.Function)
 	}
 	if allowed := x.token.Procedures; len(allowed) > 0 && !slices.ContainsFunc(allowed, named) {
-		return forbidden.because("this token may call only %s", strings.Join(allowed, ", "))
+		return problem.Forbidden.Because("this token may call only %s", strings.Join(allowed, ", "))
 	}
 	return x.mayTouch(op.Keys...)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -21,24 +22,24 @@ import (
 
 // checkRoom refuses a command that would add to a setup which is full. That is half of a restore's request,
 // and the other half has room for the last addition, however many of its bytes need an escape.
-func checkRoom(a *atlas.Atlas, c *atlas.Command) *problem {
+func checkRoom(a *atlas.Atlas, c *atlas.Command) *problem.Problem {
 	if a.AddsToSetup(c) && encodedSize(DescribeSetup(a.Setup(), true)) >= atlas.FullSetup {
-		return invalid.because("%v", atlas.ErrFullSetup)
+		return problem.Invalid.Because("%v", atlas.ErrFullSetup)
 	}
 	return nil
 }
 
 // checkRoomForBackup refuses a setup that would lose a record to the cluster's own, or be too large with it to be restored again.
-func checkRoomForBackup(a *atlas.Atlas, backup *atlas.Setup) *problem {
+func checkRoomForBackup(a *atlas.Atlas, backup *atlas.Setup) *problem.Problem {
 	if a.Restore.Stage == atlas.Restored {
 		return nil
 	}
 	both, err := a.SetupWith(backup)
 	if err != nil {
-		return invalid.because("%v", err)
+		return problem.Invalid.Because("%v", err)
 	}
 	if size := encodedSize(DescribeSetup(both, true)); size > atlas.LargestSetup {
-		return invalid.because("%v", atlas.TooLargeWithBackup(size))
+		return problem.Invalid.Because("%v", atlas.TooLargeWithBackup(size))
 	}
 	return nil
 }
@@ -76,15 +77,15 @@ func DescribeSetup(s atlas.Setup, secrets bool) client.Setup {
 	return described
 }
 
-func checkSetup(described *client.Setup, inUse format.Version) (s *atlas.Setup, p *problem) {
+func checkSetup(described *client.Setup, inUse format.Version) (s *atlas.Setup, p *problem.Problem) {
 	s = &atlas.Setup{CORS: atlas.CORS{Origins: described.Origins}}
 	if slices.ContainsFunc(described.Origins, func(origin string) bool { return origin != "*" && !isOrigin(origin) }) {
-		return nil, invalid.because("%.200q are not all origins", described.Origins)
+		return nil, problem.Invalid.Because("%.200q are not all origins", described.Origins)
 	}
 	if len(described.Endpoints) > atlas.MaxEndpoints {
-		return nil, invalid.because("a cluster has at most %d endpoints", atlas.MaxEndpoints)
+		return nil, problem.Invalid.Because("a cluster has at most %d endpoints", atlas.MaxEndpoints)
 	}
-	module := func(m client.ModuleSource) (atlas.Module, *problem) { return storedModule(m, inUse) }
+	module := func(m client.ModuleSource) (atlas.Module, *problem.Problem) { return storedModule(m, inUse) }
 	if s.Modules, p = checkEach(described.Modules, module); p != nil {
 		return nil, p
 	}
@@ -98,7 +99,7 @@ func checkSetup(described *client.Setup, inUse format.Version) (s *atlas.Setup, 
 	return s, p
 }
 
-func checkEach[In, Out any](all []In, check func(In) (Out, *problem)) (checked []Out, p *problem) {
+func checkEach[In, Out any](all []In, check func(In) (Out, *problem.Problem)) (checked []Out, p *problem.Problem) {
 	for _, in := range all {
 		out, p := check(in)
 		if p != nil {
@@ -109,10 +110,10 @@ func checkEach[In, Out any](all []In, check func(In) (Out, *problem)) (checked [
 	return checked, nil
 }
 
-func storedModule(m client.ModuleSource, inUse format.Version) (atlas.Module, *problem) {
+func storedModule(m client.ModuleSource, inUse format.Version) (atlas.Module, *problem.Problem) {
 	module := atlas.Module{Name: m.Name, Version: max(m.Version, 1), Source: m.Source}
 	if !IsName(m.Name) {
-		return module, invalid.because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", m.Name)
+		return module, problem.Invalid.Because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", m.Name)
 	}
 	// A deploy also limits the time that this takes, but a slower machine is no reason to refuse a whole backup.
 	compiled, err := procedure.Compile(module.Name, module.Source)
@@ -120,30 +121,30 @@ func storedModule(m client.ModuleSource, inUse format.Version) (atlas.Module, *p
 		err = compiled.CheckVersion(inUse)
 	}
 	if err != nil {
-		return module, invalid.because("%v", err)
+		return module, problem.Invalid.Because("%v", err)
 	}
 	return module, nil
 }
 
-func storedToken(t client.StoredToken) (atlas.Token, *problem) {
+func storedToken(t client.StoredToken) (atlas.Token, *problem.Problem) {
 	scopes, p := checkSpec(client.TokenSpec{Name: t.Name, Scopes: t.Scopes, Prefixes: t.Prefixes, Procedures: t.Procedures, Rate: t.Rate, Connections: t.Connections})
 	token := atlas.Token{Name: t.Name, Hash: t.SHA256, Scopes: scopes, Prefixes: t.Prefixes, Procedures: t.Procedures, Rate: t.Rate, Connections: t.Connections}
 	if !t.Expires.IsZero() {
 		token.Expires = object.Millis(t.Expires.UnixMilli())
 	}
 	if len(t.SHA256) != sha256.Size {
-		p = invalid.because("the token %.80q needs the SHA-256 of its secret", t.Name)
+		p = problem.Invalid.Because("the token %.80q needs the SHA-256 of its secret", t.Name)
 	}
 	return token, p
 }
 
-func storedIssuer(i client.Issuer) (atlas.Issuer, *problem) {
+func storedIssuer(i client.Issuer) (atlas.Issuer, *problem.Problem) {
 	keys, err := users.ReadKeys(i.JWKS)
 	if err == nil && i.JWKSURL == "" { // one whose keys are fetched may have had no usable one at the backup
 		err = keys.Check()
 	}
 	if err != nil {
-		return atlas.Issuer{}, invalid.because("the keys of the issuer %.80q: %v", i.Name, err)
+		return atlas.Issuer{}, problem.Invalid.Because("the keys of the issuer %.80q: %v", i.Name, err)
 	}
 	i.JWKS = nil // they may have been fetched from its URL
 	return atlas.Issuer{
@@ -152,19 +153,19 @@ func storedIssuer(i client.Issuer) (atlas.Issuer, *problem) {
 }
 
 // storedEndpoint gives an endpoint that comes without its secret a random one.
-func storedEndpoint(e client.StoredEndpoint) (atlas.Endpoint, *problem) {
+func storedEndpoint(e client.StoredEndpoint) (atlas.Endpoint, *problem.Problem) {
 	change, p := checkEndpoint(e.Name, client.Endpoint{URL: e.URL, CA: e.CA, Secret: e.Secret})
 	if p != nil {
 		return atlas.Endpoint{}, p
 	}
 	if len(e.Former) > atlas.MaxFormerSecrets {
-		return atlas.Endpoint{}, invalid.because("the endpoint %s has over %d former secrets", e.Name, atlas.MaxFormerSecrets)
+		return atlas.Endpoint{}, problem.Invalid.Because("the endpoint %s has over %d former secrets", e.Name, atlas.MaxFormerSecrets)
 	}
 	former, p := checkEach(e.Former, storedFormerSecret)
 	return atlas.Endpoint{Name: e.Name, URL: e.URL, CA: e.CA, Secret: change.Secret, Former: former}, p
 }
 
-func storedFormerSecret(f client.FormerSecret) (atlas.FormerSecret, *problem) {
+func storedFormerSecret(f client.FormerSecret) (atlas.FormerSecret, *problem.Problem) {
 	secret, p := decodeSecret(f.Secret)
 	return atlas.FormerSecret{Secret: secret, Until: object.Millis(max(f.Until.UnixMilli(), 0))}, p
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
 )
 
@@ -21,7 +22,7 @@ const (
 	maxHotObjects = 50
 )
 
-func (s *adminHandlers) status(x *adminRequest) *problem {
+func (s *adminHandlers) status(x *adminRequest) *problem.Problem {
 	if x.query("current") == "true" {
 		if p := s.awaitNewestAtlas(x.timeout); p != nil {
 			return p
@@ -38,7 +39,7 @@ func (s *adminHandlers) status(x *adminRequest) *problem {
 	if restart {
 		var inTime bool
 		if strands, inTime = s.surveyor.restart(deadline); !inTime {
-			return unavailable.because("there was no time to ask the other voters what a restart would stop")
+			return problem.Unavailable.Because("there was no time to ask the other voters what a restart would stop")
 		}
 	}
 	cluster := s.clusterStatus(time.Until(deadline))
@@ -66,12 +67,12 @@ func (s *adminHandlers) status(x *adminRequest) *problem {
 
 // awaitNewestAtlas asks the atlas's leader, since a proxy counts as caught up for a while after it was cut off.
 // It leaves the client time to try another proxy.
-func (s *adminHandlers) awaitNewestAtlas(timeout time.Duration) *problem {
+func (s *adminHandlers) awaitNewestAtlas(timeout time.Duration) *problem.Problem {
 	if has := s.backend.Freshness(); has != node.CaughtUp {
-		return fromRequest(object.Unavailable, has.Refusal(s.backend.Atlas()), true)
+		return problem.FromRequest(object.Unavailable, has.Refusal(s.backend.Atlas()), true)
 	}
 	if result := s.backend.NewestAtlas(min(timeout/2, statusTimeout)); result.Status != object.Succeeded {
-		return fromRequest(object.Unavailable, result.Detail, true)
+		return problem.FromRequest(object.Unavailable, result.Detail, true)
 	}
 	return nil
 }

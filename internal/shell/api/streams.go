@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 	monotonic "github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/rawio"
 )
@@ -63,7 +64,7 @@ func (ss *streams) count() int {
 }
 
 // open returns a stream that has not started.
-func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis) bool) (*stream, *problem) {
+func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis) bool) (*stream, *problem.Problem) {
 	now := monotonic.Mono()
 	s := &stream{conn: x.conn, owner: x.credential().owner(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
 	s.perRequest = x.perRequest()
@@ -75,7 +76,7 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 		return nil, p
 	}
 	if !ss.makeRoomFor(s.owner) {
-		return nil, unavailable.because("this proxy has too many watchers; use another")
+		return nil, problem.Unavailable.Because("this proxy has too many watchers; use another")
 	}
 	s.seat = ss.seats.add(s, s.owner, streaming, 1)
 	for i, key := range keys {

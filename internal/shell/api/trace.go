@@ -4,10 +4,11 @@ import (
 	"strings"
 
 	"github.com/halden-market/fletch/internal/core/traffic"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // recordTrace exports a sampled request's trace, and tells its client the ID.
-func (s *Server) recordTrace(x *exchange, r *route, name operationName, outcome traffic.Outcome, p *problem) {
+func (s *Server) recordTrace(x *exchange, r *route, name operationName, outcome traffic.Outcome, p *problem.Problem) {
 	t := x.trace
 	t.Traceparent = string(x.header("Traceparent"))
 	t.Tracestate = string(x.header("Tracestate"))

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/halden-market/fletch/internal/core/traffic"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // maxOperationNames bounds the histograms. Further procedures are counted together, as "call".
@@ -104,7 +105,7 @@ func (s *Server) Tally() *traffic.Tally {
 }
 
 // outcomeOf sorts an answer by its status. The problem is the handler's, if it had one.
-func outcomeOf(status int, p *problem) traffic.Outcome {
+func outcomeOf(status int, p *problem.Problem) traffic.Outcome {
 	switch status {
 	case http.StatusOK:
 		return traffic.Succeeded
@@ -118,7 +119,7 @@ func outcomeOf(status int, p *problem) traffic.Outcome {
 	case http.StatusGone, http.StatusInternalServerError, http.StatusGatewayTimeout:
 		return traffic.Unknown
 	}
-	if p.Code == absent.code {
+	if p.Code == problem.Absent.Code {
 		return traffic.Succeeded
 	}
 	return traffic.Invalid

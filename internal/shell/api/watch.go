@@ -5,11 +5,12 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // watch answers with the head of a stream, whose end is the end of the connection. So the
 // bytes of an event are the same for all watchers.
-func (s *Server) watch(x *exchange) *problem {
+func (s *Server) watch(x *exchange) *problem.Problem {
 	keys, p := x.watchedKeys()
 	if p != nil {
 		return p
@@ -25,7 +26,7 @@ func (s *Server) watch(x *exchange) *problem {
 	}
 	if refusal := s.backend.Watch(keys); refusal != nil {
 		s.streams.forget(stream)
-		return fromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.RetryAtOnce)
+		return problem.FromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.RetryAtOnce)
 	}
 	x.conn.stream = stream
 	s.conns.move(x.connection, streaming)
@@ -36,15 +37,15 @@ func (s *Server) watch(x *exchange) *problem {
 	return nil
 }
 
-func (x *exchange) watchedKeys() (keys []object.Key, p *problem) {
+func (x *exchange) watchedKeys() (keys []object.Key, p *problem.Problem) {
 	names := x.QueryArgs().PeekMulti("key")
 	if len(names) == 0 || len(names) > watch.MaxKeys {
-		return nil, invalid.because("a watch names 1 to %d keys, as ?key=A&key=B", watch.MaxKeys)
+		return nil, problem.Invalid.Because("a watch names 1 to %d keys, as ?key=A&key=B", watch.MaxKeys)
 	}
 	for _, name := range names {
 		key, err := object.ParseKey(string(name))
 		if err != nil {
-			return nil, invalid.because("%v", err)
+			return nil, problem.Invalid.Because("%v", err)
 		}
 		if !slices.Contains(keys, key) {
 			keys = append(keys, key)

@@ -3,6 +3,7 @@ package api
 import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 type watchQuotas map[owner]map[*topic]int
 
 // check tells why a caller may not watch some more keys. Topics are those that anybody watches.
-func (q watchQuotas) check(o owner, isUser bool, keys []object.Key, topics map[object.Key]*topic) *problem {
+func (q watchQuotas) check(o owner, isUser bool, keys []object.Key, topics map[object.Key]*topic) *problem.Problem {
 	own := q[o]
 	added, absent := 0, 0
 	for _, key := range keys {
@@ -32,10 +33,10 @@ func (q watchQuotas) check(o owner, isUser bool, keys []object.Key, topics map[o
 		}
 	}
 	if len(own)+added > keysPerCaller {
-		return rateLimited.because("one caller may watch %d keys at this proxy", keysPerCaller)
+		return problem.RateLimited.Because("one caller may watch %d keys at this proxy", keysPerCaller)
 	}
 	if isUser && absent > 0 && absent+countAbsent(own) > absentKeysPerUser {
-		return rateLimited.because("a user may watch %d absent keys at this proxy", absentKeysPerUser)
+		return problem.RateLimited.Because("a user may watch %d absent keys at this proxy", absentKeysPerUser)
 	}
 	return nil
 }

@@ -5,12 +5,13 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
 // where tells which proxy holds a key, and by which way it is found.
-func (s *adminHandlers) where(key object.Key, timeout time.Duration) (client.Location, *problem) {
+func (s *adminHandlers) where(key object.Key, timeout time.Duration) (client.Location, *problem.Problem) {
 	found := s.backend.Where(key, timeout)
-	if p := fromRequest(found.Status, "", found.RetryAtOnce); p != nil {
+	if p := problem.FromRequest(found.Status, "", found.RetryAtOnce); p != nil {
 		return client.Location{}, p
 	}
 	n := namer{s.backend.Atlas()}
