@@ -97,7 +97,7 @@ objects, and is 96 to 107 ms without any attack. On remote objects it rose by 25
 | `spin --size 2000` | | 0, 0, 128 |
 | `almost-costly --size 2000` | | 0, 0, **913** |
 
-`many-names` never reaches the core. It keeps the API busy checking JSON, and raised the remote p99 by 110 ms until the API got [its throttle](../internal/shell/api/throttle.go).
+`many-names` never reaches the core. It keeps the API busy checking JSON, and raised the remote p99 by 110 ms until the API got [its throttle](../internal/shell/api/admit/throttle.go).
 
 **The last line was a miss.** Calls just under 0.3 ms are not shared out at all, so 2,000 at once are a queue of 0.4 s or more. With an empty
 procedure the same callers left the p99 at 114 ms. A lower threshold only moves the line, and toward real checkouts, which must be able to use a whole

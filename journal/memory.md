@@ -53,7 +53,7 @@ disk, a budget of 512 MiB and 15 s of attack, while the machine had other work. 
 |---|---|---|---|
 | `large-receipts` | 700 MiB of RSS for 150 MiB of data; p99 199 ms | checkpoints and the archive made whole copies. Both now go in pieces, and the rate of large writes was halved | 432 MiB; 100 ms |
 | `large-results` | p99 425 ms, and 560 ms at half the rate | every holder wrote at its full rate, and syncs took up to 500 ms. No fixed rate suits every disk, so it now falls as syncs slow down | 106 ms |
-| `large-overwrites` | p99 333 ms, and one 504 | writing the same value again costs no log, so nothing was throttled, and one holder read 340 MB a second. The request's bytes now count, and [origins take turns](../internal/shell/api/window.go) | 114 ms |
+| `large-overwrites` | p99 333 ms, and one 504 | writing the same value again costs no log, so nothing was throttled, and one holder read 340 MB a second. The request's bytes now count, and [origins take turns](../internal/shell/api/admit/window.go) | 114 ms |
 
 The price is paid by honest bulk loads: a holder takes about 8 MiB of large values a second, and far less on a slow disk.
 

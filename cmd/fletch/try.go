@@ -14,7 +14,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/offline"
 	"github.com/halden-market/fletch/internal/shell/testrunner"
 	"github.com/halden-market/fletch/internal/shell/users"
@@ -107,7 +107,7 @@ func (f *tryFlags) try(out *printer, path, function string) (*trial, error) {
 		objects[string(key)] = offline.OrNull(cluster.Get(key).JSON)
 	}
 	for _, f := range answer.FollowUps {
-		t.FollowUps = append(t.FollowUps, api.DescribeFollowUp(f))
+		t.FollowUps = append(t.FollowUps, operations.DescribeFollowUp(f))
 	}
 	return t, nil
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -19,7 +19,7 @@ const requestTimeout = 10 * time.Second
 // yet to read, and a poll ends when the next round begins after that.
 type door struct {
 	process *process
-	doorway api.Doorway[*attempt]
+	doorway admit.Doorway[*attempt]
 	// admitted were let in, and wait for the shell to have time for them.
 	admitted []*attempt
 	askedAt  time.Duration          // when the next poll was asked for, or 0
@@ -111,7 +111,7 @@ func (d *door) readBy(*process) { d.rang = true }
 // busy reports whether it needs a round.
 func (d *door) busy() bool { return len(d.admitted) > 0 || d.askedAt != 0 }
 
-func (d *door) tell(a *attempt, v api.Verdict) {
+func (d *door) tell(a *attempt, v admit.Verdict) {
 	if v.Refused {
 		d.refuse(a, node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: "this proxy is full"}, RetryAfter: v.RetryAfter})
 	} else {

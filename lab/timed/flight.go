@@ -65,7 +65,7 @@ func (s *shoppers) fly(op *workload.Op, due time.Duration, trace *trace, ended f
 		op.ID = object.NewOpID(wall(now), s.region.rand.Uint64(), s.region.rand.Uint64())
 	}
 	f.record = history.Begin(op.Running(), now)
-	f.request = admit(op)
+	f.request = authenticated(op)
 	s.flying++
 	f.target = s.routes.usual(op)
 	f.try()

@@ -12,8 +12,8 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// admit returns what the API would hand the core: a user's operation has her claims, and a caller of her own.
-func admit(op *workload.Op) *object.Operation {
+// authenticated returns what the API would hand the core: a user's operation has her claims, and a caller of her own.
+func authenticated(op *workload.Op) *object.Operation {
 	if op.User == nil {
 		return &op.Operation
 	}

@@ -1,6 +1,10 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/shell/api/admit"
+)
 
 // A watched key costs every proxy on the way to its holder, for as long as it is watched. Keys that
 // exist are the application's, but a user can make up absent ones. So those count against her rate.
@@ -18,19 +22,19 @@ func (w *streamWriter) payForAbsentKeys(s *stream, now time.Duration) bool {
 	}
 	s.paidAt = now
 	cost := s.absentCost(now)
-	return cost == 0 || w.server.rates.add(s.owner.name, cost, rateBurst, time.Now()) == 0
+	return cost == 0 || w.server.rates.Add(s.owner.Name, cost, admit.RateBurst, time.Now()) == 0
 }
 
 // payForLingering charges the user of a stream that is about to be dropped.
 func (w *streamWriter) payForLingering(s *stream, now time.Duration) {
-	w.server.rates.fine(s.owner.name, lingerPeriods*s.absentCost(now), time.Now())
+	w.server.rates.Fine(s.owner.Name, lingerPeriods*s.absentCost(now), time.Now())
 }
 
 // absentCost is how much of her rate a user's stream takes in one period. The watchers of a key share its cost.
 // Keys without a state count only if she has left no time for one, since an outage is not her doing.
 func (s *stream) absentCost(now time.Duration) (cost time.Duration) {
 	for _, k := range s.keys {
-		if state := &k.topic.shown; !state.Exists() && (state.AsOf != 0 || now-s.began < fairTimeout) {
+		if state := &k.topic.shown; !state.Exists() && (state.AsOf != 0 || now-s.began < admit.FairTimeout) {
 			cost += s.perRequest / time.Duration(len(k.topic.streams))
 		}
 	}

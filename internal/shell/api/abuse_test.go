@@ -15,6 +15,8 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 // keyRange is the query of a watch of some numbered keys.
@@ -59,10 +61,12 @@ func TestACrowdAtTheThrottleDoesNotSilenceTheStreams(t *testing.T) {
 	defer close(gone)
 	for i := range crowd {
 		address := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 32)
-		arrivals.Go(func() { _ = h.server.throttle.wait(caller{address: address, fresh: true}, handshakeCost, gone) })
+		arrivals.Go(func() {
+			_ = h.server.throttle.Wait(admit.Caller{Address: address, Fresh: true}, admit.HandshakeCost, gone)
+		})
 	}
-	waiting := h.server.throttle.waiting
-	for h.server.throttle.delays() < crowd*9/10 {
+	waiting := h.server.throttle.Waiting
+	for h.server.throttle.Delays() < crowd*9/10 {
 		time.Sleep(time.Millisecond)
 	}
 	before := waiting()
@@ -78,7 +82,7 @@ func TestACrowdAtTheThrottleDoesNotSilenceTheStreams(t *testing.T) {
 
 func TestAUserCanWatchOnlySoManyAbsentKeys(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	eve := l.token("eve")
 	first := h.listen(eve, keyRange("public/", 0, watch.MaxKeys))
 	h.listen(eve, keyRange("public/", 0, 2)) // the same keys cost nothing more
@@ -97,7 +101,7 @@ func TestAUserCanWatchOnlySoManyAbsentKeys(t *testing.T) {
 
 func TestOneTokenCannotTakeAllTheWatchedKeys(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	for first := 0; first < watch.MaxFeeds/2; first += watch.MaxKeys {
 		h.listen(adminSecret, keyRange("k", first, watch.MaxKeys))
 	}
@@ -119,7 +123,7 @@ func TestAUserCannotHideTheAbsentKeysThatSheNames(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := start(t, Config{})
-			l := h.login(maxLimit, 0)
+			l := h.login(admin.MaxLimit, 0)
 			h.play(script{fail: dodge.ends})
 			began := time.Now()
 			for i := range 100 {
@@ -135,7 +139,7 @@ func TestAUserCannotHideTheAbsentKeysThatSheNames(t *testing.T) {
 
 func TestABrowserKeepsNoAnswerToAUser(t *testing.T) {
 	h := start(t, Config{})
-	ann := h.login(maxLimit, 0).as("ann")
+	ann := h.login(admin.MaxLimit, 0).as("ann")
 	h.expect(h.send("PUT /v1/objects/wallet/ann", "1"), 200, "")
 	for _, request := range []string{"GET /v1/objects/wallet/ann", "GET /v1/objects/public/absent", "GET /v1/caller"} {
 		if got := h.send(request, "", ann).Header.Get("Cache-Control"); got != "no-store" {

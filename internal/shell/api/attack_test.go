@@ -16,6 +16,8 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 )
 
 // wire is a connection on which a test says what it likes.
@@ -67,9 +69,9 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-func (h *harness) await(t *testing.T, n int, s class) {
+func (h *harness) await(t *testing.T, n int, s admit.Class) {
 	t.Helper()
-	eventually(t, fmt.Sprintf("%d connections had class %d", n, s), func() bool { return h.server.conns.countOf(s) == n })
+	eventually(t, fmt.Sprintf("%d connections had class %d", n, s), func() bool { return h.server.conns.CountOf(s) == n })
 }
 
 func selfSigned() (server, client *tls.Config) {
@@ -113,7 +115,7 @@ func TestASlowReaderIsCutOff(t *testing.T) {
 	w := h.dial(t)
 	h.expect(w.say(head("GET /v1/objects/a")).reply(), 200, "111")
 	w.say(strings.Repeat(head("GET /v1/objects/a"), 400))
-	eventually(t, "the connection was closed", func() bool { return h.server.conns.count() == 0 })
+	eventually(t, "the connection was closed", func() bool { return h.server.conns.Count() == 0 })
 }
 
 func TestABodyCutShortIsNotWritten(t *testing.T) {
@@ -136,7 +138,7 @@ func TestABodyCutShortIsNotWritten(t *testing.T) {
 
 func TestHugeBodiesAreRefusedUnread(t *testing.T) {
 	h := start(t, Config{})
-	start := strings.Repeat("1", smallBody)
+	start := strings.Repeat("1", admit.SmallBody)
 	h.expect(h.dial(t).say(head("POST /v1/txn", "Content-Length: 1000000000000")+start).reply(), 413, `"refused"`)
 	anonymous := strings.Replace(head("POST /v1/txn", "Content-Length: 4000000"), adminSecret, "wrong", 1)
 	h.expect(h.dial(t).say(anonymous+start).reply(), 401, `"refused"`)
@@ -153,7 +155,7 @@ func TestHugeBodiesAreRefusedUnread(t *testing.T) {
 
 func TestAnUnreadBodyIsNeverTakenForARequest(t *testing.T) {
 	h := start(t, Config{})
-	hidden := strings.Repeat("\r\n", smallBody/2) + head("DELETE /v1/objects/a")
+	hidden := strings.Repeat("\r\n", admit.SmallBody/2) + head("DELETE /v1/objects/a")
 	w := h.dial(t).say(head("PUT /v1/objects/bad%20key", fmt.Sprint("Content-Length: ", len(hidden))) + hidden + head("GET /healthz"))
 	h.expect(w.reply(), 400, "bad key")
 	h.expect(w.reply(), 200, `"ok"`)
@@ -164,7 +166,7 @@ func TestAnUnreadBodyIsNeverTakenForARequest(t *testing.T) {
 func (h *harness) stall(t *testing.T, size int, credential string) *wire {
 	t.Helper()
 	free := func() int64 {
-		free, _ := h.server.uploads.usage()
+		free, _ := h.server.uploads.Usage()
 		return free
 	}
 	before := free()
@@ -188,10 +190,10 @@ func TestAnAnnouncedLengthHoldsNoRoom(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Read: time.Minute, SlowUpload: time.Hour}})
 	const stalled = 16
 	for range stalled {
-		h.dial(t).say(head("POST /v1/txn", fmt.Sprint("Content-Length: ", maxTxnBody)) + strings.Repeat(" ", smallBody))
+		h.dial(t).say(head("POST /v1/txn", fmt.Sprint("Content-Length: ", operations.MaxTxnBody)) + strings.Repeat(" ", admit.SmallBody))
 	}
 	eventually(t, "all the uploads were under way", func() bool {
-		_, arriving := h.server.uploads.usage()
+		_, arriving := h.server.uploads.Usage()
 		return arriving == stalled
 	})
 	h.expect(h.send("PUT /v1/objects/b", strings.Repeat("1", 200_000)), 200, "")
@@ -221,7 +223,7 @@ func TestOneTokenCannotTakeAllTheConnections(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Connections: 10, Read: time.Hour, Park: time.Hour}})
 	secret, _ := h.mint(client.TokenSpec{Name: "hog", Scopes: []string{"read"}})
 	h.transport.CloseIdleConnections()
-	h.await(t, 0, awake)
+	h.await(t, 0, admit.Awake)
 	shopper := h.dial(t)
 	h.expect(shopper.say(head("GET /v1/objects/a")).reply(), 404, "")
 	for range 30 {
@@ -235,7 +237,7 @@ func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Connections: 10, Read: time.Hour, Park: 10 * time.Millisecond}})
 	shopper := h.dial(t)
 	h.expect(shopper.say(head("GET /v1/objects/a")).reply(), 404, "")
-	h.await(t, 1, asleep)
+	h.await(t, 1, admit.Asleep)
 	var flood []*wire
 	for range 100 {
 		flood = append(flood, h.dial(t))
@@ -245,7 +247,7 @@ func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
 	}
 	h.expect(shopper.say(head("GET /v1/objects/a")).reply(), 404, "")
 	h.expect(h.send("PUT /v1/objects/a", "1"), 200, "")
-	if n := h.server.conns.count(); n > 10 {
+	if n := h.server.conns.Count(); n > 10 {
 		t.Errorf("%d connections are open", n)
 	}
 }
@@ -254,7 +256,7 @@ func TestWhenFullSleepersGoAndBusyConnectionsStay(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Connections: 1, Park: 10 * time.Millisecond}})
 	sleeper := h.dial(t)
 	sleeper.say(head("GET /v1/objects/a")).reply()
-	h.await(t, 1, asleep)
+	h.await(t, 1, admit.Asleep)
 
 	entered, proceed := make(chan bool), make(chan bool)
 	h.play(script{before: func() { entered <- true; <-proceed }})
@@ -275,7 +277,7 @@ func TestAConnectionParksAndWakesOverTLS(t *testing.T) {
 		h.expect(w.say(head("PUT /v1/objects/a", "Content-Length: 1")+"1").reply(), 200, fmt.Sprintf(`"version":%d}`, i+1))
 		time.Sleep(4*time.Millisecond + time.Duration(i)*10*time.Microsecond) // around the moment of parking
 	}
-	h.await(t, 1, asleep)
+	h.await(t, 1, admit.Asleep)
 	w.expectClosed()
 }
 

@@ -11,13 +11,13 @@ import (
 // It goes by the route, so that no handler can forget it. It leaves out the path, where a secret
 // may have been put by mistake.
 func (s *Server) logAct(x *exchange, r *route, p *problem.Problem) {
-	if r.scopes != atlas.ScopeAdmin || r.method == "GET" || x.token == nil || x.token.Scopes&atlas.ScopeAdmin == 0 {
+	if r.scopes != atlas.ScopeAdmin || r.method == "GET" || x.Token == nil || x.Token.Scopes&atlas.ScopeAdmin == 0 {
 		return
 	}
 	result := "done"
 	if p != nil {
 		result = p.Code
 	}
-	s.config.Log.Info("command", "do", cmp.Or(x.command.act.verb, r.method+" "+r.pattern), "subject", x.command.act.subject,
-		"by", x.token.Name, "from", x.RemoteAddr().String(), "result", result)
+	s.config.Log.Info("command", "do", cmp.Or(x.command.Act.Verb, r.method+" "+r.pattern), "subject", x.command.Act.Subject,
+		"by", x.Token.Name, "from", x.RemoteAddr().String(), "result", result)
 }

@@ -19,7 +19,7 @@ func (s *Server) addAuthorityMetrics(factory promauto.Factory) {
 	})
 	gauge("fletch_authority_rotation_seconds", "How long the rotation of the certificate authority has been under way, or 0.", func() float64 {
 		if next := s.backend.Atlas().NextAuthority(); next != nil {
-			return float64(s.clock.now()-next.BeganAt) / 1000
+			return float64(s.clock.Now()-next.BeganAt) / 1000
 		}
 		return 0
 	})
@@ -31,6 +31,6 @@ func (s *Server) addAuthorityMetrics(factory promauto.Factory) {
 		if err != nil {
 			return 0
 		}
-		return float64(shown.Leaf.NotAfter.UnixMilli()-int64(s.clock.now())) / 1000
+		return float64(shown.Leaf.NotAfter.UnixMilli()-int64(s.clock.Now())) / 1000
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 )
 
 func TestACutTellsOfSecretsOnlyIfAsked(t *testing.T) {
@@ -76,7 +77,7 @@ func TestASetupStopsGrowingWhileARestoreStillTakesIt(t *testing.T) {
 	}
 	h.expect(h.send("PUT /v1/procedures/d", small, "Content-Type: text/plain"), 400, "could not be restored")
 	h.expect(h.send("POST /v1/tokens", `{"name":"t","scopes":["read"]}`), 400, "could not be restored")
-	must(t, CheckRestore(&client.RestoreSpec{Setup: client.Setup{Modules: DescribeSetup(h.Atlas().Setup(), true).Modules}}))
+	must(t, admin.CheckRestore(&client.RestoreSpec{Setup: client.Setup{Modules: admin.DescribeSetup(h.Atlas().Setup(), true).Modules}}))
 	h.expect(h.send("PUT /v1/procedures/c", small, "Content-Type: text/plain"), 200, "")
 	h.expect(h.send("PUT /v1/procedures/d", small, "Content-Type: text/plain"), 200, "")
 }

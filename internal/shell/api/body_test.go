@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 // A user's body has at most smallBody bytes, "so that no crowd of users can take the room for large bodies".
@@ -16,7 +18,7 @@ func TestNoCrowdOfUsersTakesTheRoomForLargeBodies(t *testing.T) {
 		token := l.token(fmt.Sprint("bot", account))
 		opening := strings.Replace(head("POST /v1/call/wallet.add", "Transfer-Encoding: chunked"), adminSecret, token, 1)
 		for range 6 {
-			h.dial(t).say(fmt.Sprintf("%s%x\r\n%s\r\n", opening, smallBody, strings.Repeat(" ", smallBody)))
+			h.dial(t).say(fmt.Sprintf("%s%x\r\n%s\r\n", opening, admit.SmallBody, strings.Repeat(" ", admit.SmallBody)))
 		}
 	}
 	time.Sleep(time.Second) // longer than Limits.SlowUpload
@@ -27,8 +29,8 @@ func TestNoCrowdOfUsersTakesTheRoomForLargeBodies(t *testing.T) {
 // Package admission: "Nothing that a client writes earns it a place".
 func TestAChunkedBodyEarnsNoPlaceAtTheDoor(t *testing.T) {
 	h := start(t, Config{})
-	h.server.door.fill()
-	value := `"` + strings.Repeat("x", 4*smallBody) + `"`
+	h.server.door.Fill()
+	value := `"` + strings.Repeat("x", 4*admit.SmallBody) + `"`
 	h.knock("PUT /v1/objects/a", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(value), value))
 	plain := h.firstAtDoor()
 	h.knock("PUT /v1/objects/a", fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(value), value))
@@ -43,13 +45,13 @@ func TestAnAnswerWithoutRoomIsRefusedOnlyIfNothingHappened(t *testing.T) {
 	for range 20 {
 		h.expect(h.send("GET /v1/objects/a", ""), 200, "xxx")
 	}
-	eventually(t, "the last answer was released", func() bool { return h.server.answers.room() == 1<<20 })
-	hog := new(connection)
-	h.server.answers.admit(hog, forService, 1<<20, time.Now().Add(time.Hour)) // so that its grace never ends
+	eventually(t, "the last answer was released", func() bool { return h.server.answers.Room() == 1<<20 })
+	hog := new(admit.Connection)
+	h.server.answers.Admit(hog, admit.ForService, 1<<20, time.Now().Add(time.Hour)) // so that its grace never ends
 	h.expect(h.send("GET /v1/objects/a", ""), 429, `"refused"`)
 	h.expect(h.send("POST /v1/txn", `{"get": ["a"]}`), 429, `"refused"`)
 	h.expect(h.send("POST /v1/txn", `{"get": ["a"], "put": {"b": 1}}`), 504, `"unknown"`)
 	h.expect(h.send("GET /v1/objects/b", ""), 200, "")
-	h.server.answers.release(hog)
+	h.server.answers.Release(hog)
 	h.expect(h.send("GET /v1/objects/a", ""), 200, "xxx")
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -18,11 +20,11 @@ func (s *Server) authenticate(x *exchange) *problem.Problem {
 	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(secret) == 0 {
 		return problem.Unauthorized.Because("send a token, as Authorization: Bearer TOKEN")
 	}
-	checkedAt, p := s.auth.authenticate(&x.incoming, secret)
+	checkedAt, p := s.auth.Authenticate(&x.incoming, secret)
 	if p != nil {
 		return p
 	}
-	if x.identity != nil {
+	if x.Identity != nil {
 		// Her client dates its operation IDs by this, since nobody looks after her device's clock.
 		x.Response.Header.Set("Fletch-Time", strconv.FormatInt(int64(checkedAt), 10))
 	}
@@ -31,10 +33,10 @@ func (s *Server) authenticate(x *exchange) *problem.Problem {
 
 // admitCaller counts a request and its connection for their caller, within that caller's limits.
 func (s *Server) admitCaller(x *exchange) *problem.Problem {
-	token := x.token
-	x.conn.socket.stopTiming()
-	x.conn.socket.caller = caller{token: token.Name}
-	if !x.conn.hasShown(token) {
+	token := x.Token
+	x.conn.Socket.StopTiming()
+	x.conn.Socket.Caller = admit.Caller{Token: token.Name}
+	if !x.conn.HasShown(token) {
 		if p := s.claimConnection(x); p != nil {
 			return p
 		}
@@ -42,7 +44,7 @@ func (s *Server) admitCaller(x *exchange) *problem.Problem {
 	if token.Rate == 0 {
 		return nil
 	}
-	if wait := s.rates.admit(token.Name, token.Rate, x.Time()); wait > 0 {
+	if wait := s.rates.Admit(token.Name, token.Rate, x.Time()); wait > 0 {
 		s.metrics.overRate.Inc()
 		p := problem.RateLimited.Because("this caller may send this proxy %d requests a second", token.Rate)
 		p.RetryAfter = wait
@@ -52,28 +54,28 @@ func (s *Server) admitCaller(x *exchange) *problem.Problem {
 }
 
 func (s *Server) claimConnection(x *exchange) *problem.Problem {
-	shown := x.credential()
-	if !s.conns.claim(x.connection, shown) {
+	shown := x.Credential()
+	if !s.conns.Claim(x.Connection, shown) {
 		s.metrics.overShare.Inc()
 		x.SetConnectionClose()
-		return problem.RateLimited.Because("this caller has %d connections in use at this proxy, and may have no more", x.token.Connections)
+		return problem.RateLimited.Because("this caller has %d connections in use at this proxy, and may have no more", x.Token.Connections)
 	}
-	if s.auth.revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
+	if s.auth.Revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
 		x.SetConnectionClose()
 	}
-	x.conn.token = cmp.Or(x.conn.token, shown.owner().group)
+	x.conn.token = cmp.Or(x.conn.token, shown.Owner().Group)
 	return nil
 }
 
 func whoami(x *exchange) *problem.Problem {
-	answer := client.Caller{Token: x.token.Name, Expires: describeToken(*x.token).Expires}
-	if x.identity != nil {
-		answer = client.Caller{Sub: x.identity.User.Subject, Claims: map[string]string{}, Expires: answer.Expires}
-		for _, claim := range x.identity.User.Claims {
+	answer := client.Caller{Token: x.Token.Name, Expires: admin.DescribeToken(*x.Token).Expires}
+	if x.Identity != nil {
+		answer = client.Caller{Sub: x.Identity.User.Subject, Claims: map[string]string{}, Expires: answer.Expires}
+		for _, claim := range x.Identity.User.Claims {
 			answer.Claims[claim.Name] = claim.Value
 		}
 	}
-	return x.answerWith(answer)
+	return x.AnswerWith(answer)
 }
 
 // dismissEvery is how often the atlas is looked at for tokens that have been revoked.
@@ -93,7 +95,7 @@ func (s *Server) dismissRevoked(done <-chan struct{}) {
 		}
 		if current := s.backend.Atlas(); current != seen {
 			seen = current
-			s.conns.dismiss(s.auth.revoked)
+			s.conns.Dismiss(s.auth.Revoked)
 		}
 	}
 }

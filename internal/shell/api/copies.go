@@ -43,7 +43,7 @@ func (s *Server) allowForCopies(x *exchange, r *route, p *problem.Problem) {
 	identified := len(x.header("Idempotency-Key")) > 0
 	switch {
 	case x.reads() || p.Outcome == client.Unknown || p.Outcome == client.Rejected && identified:
-	case x.readOnly || r == nil || x.meetsEveryCopy(r, p):
+	case x.ReadOnly || r == nil || x.meetsEveryCopy(r, p):
 		p.SureFor = anyAddress
 	default:
 		if p.SureFor = s.soleSender(x); p.SureFor != "" {
@@ -68,7 +68,7 @@ func (x *exchange) meetsEveryCopy(r *route, p *problem.Problem) bool {
 	case problem.Unauthorized.Code:
 		return len(x.header("Authorization")) == 0 || p.Detail == users.ErrExpired.Error() && x.expiredBeforeID()
 	case problem.Forbidden.Code: // a token's rights never change, but the rules for users do
-		return x.identity == nil || !x.handled
+		return x.Identity == nil || !x.handled
 	}
 	return false
 }
@@ -115,7 +115,7 @@ func (s *Server) isOwnAddress(host string, local net.Addr) bool {
 // expiredBeforeID reports whether a user's token had expired before any proxy would have taken the request's ID.
 // Older clients fetch a new token only after a refusal. The claim need not be signed: a false one is refused everywhere.
 func (x *exchange) expiredBeforeID() bool {
-	id, given, _ := x.givenID()
+	id, given, _ := x.GivenID()
 	parts := bytes.SplitN(x.header("Authorization"), []byte("."), 3)
 	if !given || len(parts) != 3 {
 		return false

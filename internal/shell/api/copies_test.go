@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 )
 
 // raw sends a request whose first lines are exactly as given.
@@ -52,7 +53,7 @@ func TestOnlyARequestThatCameStraightIsToldRefused(t *testing.T) {
 
 func TestBehindABalancerARefusalIsTrueOfEveryCopy(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	_, reader := h.mint(client.TokenSpec{Name: "reader", Scopes: []string{"read"}})
 	expired := func(ago time.Duration) string {
 		token, err := l.key.Token("ann", -ago, nil)

@@ -11,12 +11,13 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 )
 
 func TestACrowdsStreamsGiveWayToThoseWhoHaveFewer(t *testing.T) {
 	t.Parallel()
 	h := start(t, Config{Limits: Limits{Connections: 16}}) // for 12 streams
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	staying := []*listener{h.listen(l.token("ann"), "key=public/a")}
 	var crowd []*listener
 	for i := range 11 {
@@ -38,7 +39,7 @@ func TestACrowdsStreamsGiveWayToThoseWhoHaveFewer(t *testing.T) {
 func TestTheStreamsThatCostMostMemoryGiveWay(t *testing.T) {
 	t.Parallel()
 	h := start(t, Config{Limits: Limits{Write: time.Hour, AnswerBytes: 1 << 30}})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	largest := []byte(strings.Repeat("1", object.MaxValueBytes))
 	fill := func(prefix string, keys int) {
 		var copies []watch.Copy
@@ -76,7 +77,7 @@ func TestTheStreamsThatCostMostMemoryGiveWay(t *testing.T) {
 func TestConnectionsEndWhenTheirTokensAreRevoked(t *testing.T) {
 	t.Parallel()
 	h := start(t, Config{Limits: Limits{Read: time.Hour}})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	secret, _ := h.mint(client.TokenSpec{Name: "till", Scopes: []string{"read"}})
 	open := func(token, request string) *wire {
 		return h.dial(t).say(strings.Replace(request, adminSecret, token, 1))
@@ -94,7 +95,7 @@ func TestConnectionsEndWhenTheirTokensAreRevoked(t *testing.T) {
 	h.edit(func(a *atlas.Atlas) { a.Issuers = nil })
 	must(t, idle.SetDeadline(time.Now().Add(20*dismissEvery)))
 	idle.expectClosed()
-	h.server.conns.count() // waits for the sweep that closed it, which may not have reached the busy one yet
+	h.server.conns.Count() // waits for the sweep that closed it, which may not have reached the busy one yet
 	proceed <- true
 	if r := h.expect(busy.reply(), 200, ""); !r.Close {
 		t.Error("a connection that was busy stays open")

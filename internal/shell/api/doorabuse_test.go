@@ -12,11 +12,12 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 // knock sends a request's head and some more, and returns once it waits at the door.
 func (h *harness) knock(line, rest string) net.Conn {
-	waiting := h.server.door.waiting
+	waiting := h.server.door.Waiting
 	before := waiting()
 	c, err := net.Dial("tcp", h.addr)
 	must(h.t, err)
@@ -31,7 +32,7 @@ func (h *harness) knock(line, rest string) net.Conn {
 
 // firstAtDoor refuses the request whose turn it is, and tells what it had claimed.
 func (h *harness) firstAtDoor() admission.Claim {
-	claim, _, found := h.server.door.tellFirst(Verdict{Refused: true})
+	claim, _, found := h.server.door.TellFirst(admit.Verdict{Refused: true})
 	if !found {
 		h.t.Fatal("nobody waits at the door")
 	}
@@ -40,8 +41,8 @@ func (h *harness) firstAtDoor() admission.Claim {
 
 func TestAnAnnouncedLengthEarnsNoPlaceAtTheDoor(t *testing.T) {
 	h := start(t, Config{})
-	h.server.door.fill()
-	h.knock("PUT /v1/objects/a", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", 1<<39, strings.Repeat(" ", 2*smallBody)))
+	h.server.door.Fill()
+	h.knock("PUT /v1/objects/a", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", 1<<39, strings.Repeat(" ", 2*admit.SmallBody)))
 	if claim := h.firstAtDoor(); claim.Cost < admission.WriteCost {
 		t.Errorf("it costs %d", claim.Cost)
 	}
@@ -51,7 +52,7 @@ func TestAnEscapedNameEarnsNoPriorityAtTheDoor(t *testing.T) {
 	h := start(t, Config{})
 	h.expect(h.send("PUT /v1/procedures/m", "priority('export', 'low')\ndef export(objects, args): pass", "Content-Type: text/plain"), 200, "")
 	h.expect(h.send("POST /v1/call/m.%65xport", `{"write":["a"]}`), 200, "")
-	h.server.door.fill()
+	h.server.door.Fill()
 	h.knock("POST /v1/call/m.%65xport", "Content-Length: 2\r\n\r\n{}")
 	if claim := h.firstAtDoor(); claim.Priority != object.Low {
 		t.Errorf("its priority is %v", claim.Priority)
@@ -59,14 +60,14 @@ func TestAnEscapedNameEarnsNoPriorityAtTheDoor(t *testing.T) {
 }
 
 func TestTheBodyOfARefusedRequestIsNotTakenForTheNext(t *testing.T) {
-	value := `"` + strings.Repeat("x", 2*smallBody) + `"`
+	value := `"` + strings.Repeat("x", 2*admit.SmallBody) + `"`
 	for name, rest := range map[string]string{
 		"large":   fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(value), value),
 		"chunked": "Transfer-Encoding: chunked\r\n\r\n1\r\n7\r\n0\r\n\r\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := start(t, Config{})
-			h.server.door.fill()
+			h.server.door.Fill()
 			c := h.knock("PUT /v1/objects/a", rest)
 			h.firstAtDoor()
 			answers := bufio.NewReader(c)

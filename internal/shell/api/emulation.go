@@ -2,6 +2,7 @@ package api
 
 import (
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -13,7 +14,7 @@ func (s *Server) emulationRoutes() []route {
 }
 
 func (s *Server) emulate(x *exchange) *problem.Problem {
-	body, p := s.body(x, smallBody)
+	body, p := s.body(x, admit.SmallBody)
 	if p != nil {
 		return p
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -16,9 +18,9 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 		if p := x.parsePriority(); p != nil {
 			return p
 		}
-		claim := admission.Claim{Priority: max(s.priorityOf(x, usual), x.priority), Caller: x.caller(), User: x.identity != nil, Cost: admission.ReadCost}
+		claim := admission.Claim{Priority: max(s.priorityOf(x, usual), x.Priority), Caller: x.Caller(), User: x.Identity != nil, Cost: admission.ReadCost}
 		if !x.reads() {
-			claim.Cost = admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), maxTxnBody))
+			claim.Cost = admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), operations.MaxTxnBody))
 		}
 		if p := s.admit(x, claim); p != nil {
 			return p
@@ -31,26 +33,26 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 // them alike, since any other answer tells a client or a balancer that it is back. Only one that has nowhere else to go may stay.
 func (s *Server) admit(x *exchange, claim admission.Claim) (refusal *problem.Problem) {
 	if s.backend.Diverts() && len(x.header("Fletch-Last-Resort")) == 0 {
-		x.conn.socket.earnCredit()
+		x.conn.Socket.EarnCredit()
 		return problem.FromRequest(object.Unavailable, node.Diverting, true)
 	}
-	v, waited := s.door.pass(claim, x.timeout)
-	if v.Refused || waited > x.timeout/2+leeway { // a late poll leaves too little for the work
-		refusal = problem.Overloaded.Because(doorFull)
+	v, waited := s.door.Pass(claim, x.Timeout)
+	if v.Refused || waited > x.Timeout/2+admit.Leeway { // a late poll leaves too little for the work
+		refusal = problem.Overloaded.Because(admit.DoorFull)
 		refusal.RetryAfter = v.RetryAfter
 		if !v.Unpaced { // or else short timeouts would be a way past the polls and the throttle alike
-			x.conn.socket.earnCredit()
+			x.conn.Socket.EarnCredit()
 		}
 	} else if waited > 0 {
-		x.waited = waited
-		x.timeout = max(x.timeout-waited, time.Millisecond)
+		x.Waited = waited
+		x.Timeout = max(x.Timeout-waited, time.Millisecond)
 	}
 	return refusal
 }
 
 // priorityOf is the declared priority of the procedure that a request calls, or else the usual.
 func (s *Server) priorityOf(x *exchange, usual object.Priority) object.Priority {
-	if declared, is := s.rules.current().priorities[x.name()]; is && bytes.HasPrefix(x.URI().PathOriginal(), []byte("/v1/call/")) {
+	if declared, is := s.rules.Current().Priorities[x.Name()]; is && bytes.HasPrefix(x.URI().PathOriginal(), []byte("/v1/call/")) {
 		return declared
 	}
 	return usual
@@ -65,6 +67,6 @@ func (x *exchange) parsePriority() *problem.Problem {
 	if !known {
 		return problem.Invalid.Because("Fletch-Priority is high, normal or low, not %.40q", text)
 	}
-	x.priority = priority
+	x.Priority = priority
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 )
 
 const jobsCode = `
@@ -26,7 +28,7 @@ var failedCall = &object.FollowUp{
 func (f *fake) FollowUps(q node.FollowUpQuery, _ time.Duration) node.FollowUpPage {
 	page := node.FollowUpPage{Status: f.playing().fail, Unanswered: []object.ShelfID{4}}
 	page.Counts.Pending, page.Counts.Late, page.Counts.Failed = 3, 2, 1
-	if followUpStates[q.State] == client.Failed && q.Limit > 0 && q.After != failedCall.ID {
+	if admin.FollowUpStates[q.State] == client.Failed && q.Limit > 0 && q.After != failedCall.ID {
 		page.Found = []node.Carried{{Carrier: "~1@osaka", FollowUp: failedCall}}
 		page.More = true
 	}
@@ -82,7 +84,7 @@ def plan(objects, args, ctx):
 func TestAUserIsNotShownFollowUps(t *testing.T) {
 	op := &object.Operation{Keys: []object.Key{"a"}, User: &object.User{Subject: "ana"}}
 	outcome := &object.Outcome{Versions: []object.Version{1}, Context: &object.Context{Now: 1}, FollowUps: []*object.FollowUp{failedCall}}
-	if answer := string(appendCallAnswer(nil, op, outcome)); answer != `{"result":null,"versions":{"a":1}}` {
+	if answer := string(operations.AppendCallAnswer(nil, op, outcome)); answer != `{"result":null,"versions":{"a":1}}` {
 		t.Errorf("she gets %s", answer)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -42,11 +43,11 @@ func TestNoRouteJudgesATokenByAnAtlasThatMayBeOld(t *testing.T) {
 
 func TestATokenIsJudgedAgainOnceItsBodyHasCome(t *testing.T) {
 	t.Parallel()
-	small, large := `{"put":{"loot":1}}`, `{"put":{"loot":"`+strings.Repeat("x", 2*smallBody)+`"}}`
+	small, large := `{"put":{"loot":1}}`, `{"put":{"loot":"`+strings.Repeat("x", 2*admit.SmallBody)+`"}}`
 	bodies := map[string]struct{ header, early, late string }{
 		"chunked": {"Transfer-Encoding: chunked", "", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(small), small)},
 		"small":   {fmt.Sprint("Content-Length: ", len(small)), small[:1], small[1:]},
-		"large":   {fmt.Sprint("Content-Length: ", len(large)), large[:smallBody+100], large[smallBody+100:]},
+		"large":   {fmt.Sprint("Content-Length: ", len(large)), large[:admit.SmallBody+100], large[admit.SmallBody+100:]},
 	}
 	changes := map[string]struct {
 		do     func(*harness)

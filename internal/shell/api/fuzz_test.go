@@ -28,10 +28,10 @@ func (t *tape) SetWriteDeadline(time.Time) error { return nil }
 
 func (t *tape) play(s *Server) {
 	c := new(conn)
-	c.open(t, netip.Prefix{}, &s.throttle)
-	c.socket.stopTiming()
-	c.socket.credit = time.Hour
-	c.Conn = &c.socket
+	c.Open(t, netip.Prefix{}, &s.throttle)
+	c.Socket.StopTiming()
+	c.Socket.Credit = time.Hour
+	c.Conn = &c.Socket
 	_ = s.http.ServeConn(c)
 }
 

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 )
 
 func TestEveryGetRouteAnswersHead(t *testing.T) {
@@ -44,7 +46,7 @@ func TestAnETagThatWasChangedByCompressionStillNamesItsVersion(t *testing.T) {
 
 func TestALargeTokenWorksAndAPageCanReadWhyALargerOneDoesNot(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	const origin = "Origin: https://shop.example"
 	h.expect(h.send("PUT /v1/cors", `{"origins":["https://shop.example"]}`), 200, "")
 	withGroups := func(n int) string {

@@ -4,11 +4,12 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
-// givenID is the ID that the client has sent. A blank one is an error, since its sender believes that she may retry.
-func (x *exchange) givenID() (id operationID, given bool, p *problem.Problem) {
+// GivenID is the ID that the client has sent. A blank one is an error, since its sender believes that she may retry.
+func (x *exchange) GivenID() (id operations.ID, given bool, p *problem.Problem) {
 	texts := x.Request.Header.PeekAll("Idempotency-Key")
 	if len(texts) == 0 {
 		return id, false, nil
@@ -16,7 +17,7 @@ func (x *exchange) givenID() (id operationID, given bool, p *problem.Problem) {
 	if len(texts) > 1 {
 		return id, false, problem.Invalid.Because("send Idempotency-Key only once")
 	}
-	id, err := parseOperationID(strings.Trim(string(texts[0]), `"`))
+	id, err := operations.ParseID(strings.Trim(string(texts[0]), `"`))
 	if err != nil {
 		return id, false, problem.Invalid.Because("Idempotency-Key: %v", err)
 	}
@@ -25,14 +26,14 @@ func (x *exchange) givenID() (id operationID, given bool, p *problem.Problem) {
 
 // forgetID keeps an ID that the proxy has made up out of the answer.
 func (x *exchange) forgetID() {
-	x.id = operationID{}
+	x.OperationID = operations.ID{}
 	x.Response.Header.Del("Idempotency-Key")
 }
 
 // tellEpoch gives a caller the epoch for her next IDs. From cluster version 2 the header is there even for 0. By that a
 // browser knows that every proxy allows the newer request headers, which it cannot try out without failing.
 func (s *Server) tellEpoch(x *exchange) {
-	if a := s.backend.Atlas(); x.token != nil && a.Format.InUse >= 2 {
+	if a := s.backend.Atlas(); x.Token != nil && a.Format.InUse >= 2 {
 		var digits [20]byte
 		x.Response.Header.SetBytesV("Fletch-Epoch", strconv.AppendUint(digits[:0], uint64(a.Epoch()), 10))
 	}
@@ -41,10 +42,10 @@ func (s *Server) tellEpoch(x *exchange) {
 // tellID puts the ID of an operation into its answer, as its client wrote it.
 func (x *exchange) tellID() {
 	switch given := x.header("Idempotency-Key"); {
-	case x.id == operationID{}:
+	case x.OperationID == operations.ID{}:
 	case len(given) > 0:
 		x.Response.Header.SetBytesV("Idempotency-Key", given)
 	default:
-		x.Response.Header.Set("Idempotency-Key", x.id.String())
+		x.Response.Header.Set("Idempotency-Key", x.OperationID.String())
 	}
 }

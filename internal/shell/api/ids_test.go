@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 )
 
 // loseShelf raises the epoch, and returns it.
@@ -19,7 +20,7 @@ func (h *harness) loseShelf() object.Epoch {
 
 func TestAnIDsTextCarriesItsEpoch(t *testing.T) {
 	h := start(t, Config{})
-	ann := h.login(maxLimit, 0).as("ann")
+	ann := h.login(admin.MaxLimit, 0).as("ann")
 	if told := h.send("GET /v1/caller", "").Header.Get("Fletch-Epoch"); told != "" {
 		t.Errorf("at version 1 the epoch is told as %q", told)
 	}

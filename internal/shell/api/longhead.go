@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 // A watch's 64 keys, or a token with many claims, may not fit in the buffer that every busy connection
@@ -68,19 +70,19 @@ func (h *headCopy) replay(p []byte) (n int) {
 }
 
 // serve takes over a connection whose request has overflowed.
-func (s *longHeadServer) serve(c *conn, all *registry) {
+func (s *longHeadServer) serve(c *conn, all *admit.Registry) {
 	s.enter(c, all)
 	defer s.leave(c)
 	c.head.state = replaying
 	_ = s.http.ServeConn(c)
 }
 
-func (s *longHeadServer) enter(c *conn, all *registry) {
+func (s *longHeadServer) enter(c *conn, all *admit.Registry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.conns) == maxLongHeads {
-		oldest := max(slices.IndexFunc(s.conns, func(c *conn) bool { return !c.running.Load() }), 0)
-		all.close(&s.conns[oldest].connection)
+		oldest := max(slices.IndexFunc(s.conns, func(c *conn) bool { return !c.Running.Load() }), 0)
+		all.Close(&s.conns[oldest].Connection)
 		s.conns = slices.Delete(s.conns, oldest, oldest+1)
 	}
 	s.conns = append(s.conns, c)

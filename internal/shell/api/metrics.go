@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
 )
 
@@ -114,7 +115,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 
 	collectCalls(out, stats.Procedures)
 	unfounded := diagnosis.Unfounded(current, c.server.config.Self, &stats)
-	collectOutages(out, slices.Concat(unfounded, c.server.admin.surveyor.recent(&stats), diagnosis.Unrestored(current)))
+	admin.CollectOutages(out, slices.Concat(unfounded, c.server.admin.Surveyor.Recent(&stats), diagnosis.Unrestored(current)))
 	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
 	counter(MetricExpress, stats.Express, "Objects sent to another shelf before their transfer had committed here.")
 	counter(MetricVisits, stats.Visits, "Operations that left for another region.")
@@ -130,9 +131,9 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter("fletch_follow_up_delivery_errors_total", stats.FollowUpsDone.Undelivered, "Tries at a message that its endpoint did not take.")
 	counter(MetricElections, stats.Elections, "Elections won, other than a group's first and planned handovers.")
 	counter(MetricHandovers, stats.Handovers, "Planned handovers received.")
-	counter("fletch_evicted_connections_total", conns.evicted.Load(), "Connections closed to make room.")
-	counter("fletch_refused_connections_total", conns.turnedAway.Load(), "Connections turned away for want of room.")
-	counter("fletch_throttled_total", c.server.throttle.delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
+	counter("fletch_evicted_connections_total", conns.Evicted.Load(), "Connections closed to make room.")
+	counter("fletch_refused_connections_total", conns.TurnedAway.Load(), "Connections turned away for want of room.")
+	counter("fletch_throttled_total", c.server.throttle.Delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
 	counter("fletch_watch_events_total", c.server.streams.events.Load(), "Events sent to watchers.")
 	counter("fletch_watch_stale_total", c.server.streams.stales.Load(), "Times that a watcher was told that a key is stale.")
 	counter("fletch_watch_dropped_total", c.server.streams.dropped.Load(), "Watchers whose connections were closed because they took nothing.")
@@ -140,7 +141,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter(MetricJWTChecks, c.server.users.Checks.Load(), "Signatures of users' tokens that were checked.")
 
 	gauge("fletch_jwts_cached", c.server.users.Cached(), "Users' tokens that are remembered as verified.")
-	gauge(MetricReady, oneIf(c.server.admin.surveyor.unready(&stats) == ""), "1 if the proxy can take operations.")
+	gauge(MetricReady, oneIf(c.server.admin.Surveyor.Unready(&stats) == ""), "1 if the proxy can take operations.")
 	gauge(MetricShelves, stats.Shelves, "Shelves led.")
 	gauge(MetricShortShelves, stats.ShortShelves, "Shelves led that are short of healthy voters.")
 	gauge("fletch_fragile_replicas", len(stats.Fragile), "Raft groups that would lose their majority if this proxy restarted.")
@@ -167,8 +168,8 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("fletch_watched_keys", stats.Feeds, "Keys that are watched here, or by other proxies through this one.")
 	gauge("fletch_watch_subscriptions", stats.Subscriptions, "Subscriptions of other proxies to those keys.")
 	gauge("fletch_backup_parts", stats.Parts, "Copies of shelves that are kept for backups under way.")
-	gauge(MetricConnections, conns.count(), "Open connections of clients.")
-	gauge(MetricConnectionLimit, conns.limit, "The most connections of clients that may be open.")
+	gauge(MetricConnections, conns.Count(), "Open connections of clients.")
+	gauge(MetricConnectionLimit, conns.Limit, "The most connections of clients that may be open.")
 	gauge("fletch_cluster_version", int(current.Format.InUse), "The version of the formats that the cluster uses.")
 	gauge("fletch_cluster_version_supported", int(format.Newest), "The newest cluster version at which this proxy's program can run.")
 	gauge("fletch_atlas_version", int(current.Version), "The version of this proxy's atlas.")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -20,13 +21,13 @@ func (s *Server) get(x *exchange) *problem.Problem {
 	if p != nil {
 		return p
 	}
-	value, p := s.objects.get(&x.incoming, key)
+	value, p := s.objects.Get(&x.incoming, key)
 	s.describeRun(x)
 	if p != nil {
 		return p
 	}
 	x.setETag(value.Version)
-	x.answer(append(appendValue(appendKey(x.scratch.out[:0], key), value), '}'))
+	x.answer(append(operations.AppendValue(operations.AppendKey(x.scratch.out[:0], key), value), '}'))
 	return nil
 }
 
@@ -40,9 +41,9 @@ func (s *Server) write(x *exchange) *problem.Problem {
 	if p != nil {
 		return p
 	}
-	run := s.objects.put
+	run := s.objects.Put
 	if x.IsDelete() {
-		run = s.objects.delete
+		run = s.objects.Delete
 	}
 	version, p := run(&x.incoming, key, conditions)
 	s.describeRun(x)
@@ -52,28 +53,28 @@ func (s *Server) write(x *exchange) *problem.Problem {
 	if !x.IsDelete() {
 		x.setETag(version)
 	}
-	x.answer(append(appendVersion(appendKey(x.scratch.out[:0], key), version), '}'))
+	x.answer(append(operations.AppendVersion(operations.AppendKey(x.scratch.out[:0], key), version), '}'))
 	return nil
 }
 
 func (s *Server) txn(x *exchange) *problem.Problem {
-	p := s.objects.txn(&x.incoming)
+	p := s.objects.Txn(&x.incoming)
 	s.describeRun(x)
 	if p != nil {
 		return p
 	}
-	outcome := &x.reply.Outcome
-	x.answer(appendTxnAnswer(slices.Grow(x.scratch.out[:0], outcome.Size()+outcome.Size()/16), x.op, outcome))
+	outcome := &x.Reply.Outcome
+	x.answer(operations.AppendTxnAnswer(slices.Grow(x.scratch.out[:0], outcome.Size()+outcome.Size()/16), x.Op, outcome))
 	return nil
 }
 
 func (s *Server) call(x *exchange) *problem.Problem {
-	p := s.objects.call(&x.incoming, x.name())
+	p := s.objects.Call(&x.incoming, x.Name())
 	s.describeRun(x)
 	if p != nil {
 		return p
 	}
-	x.answer(appendCallAnswer(x.scratch.out[:0], x.op, &x.reply.Outcome))
+	x.answer(operations.AppendCallAnswer(x.scratch.out[:0], x.Op, &x.Reply.Outcome))
 	return nil
 }
 
@@ -82,27 +83,27 @@ func (s *Server) list(x *exchange) *problem.Problem {
 	if p != nil {
 		return p
 	}
-	page, p := s.objects.list(&x.incoming, query)
+	page, p := s.objects.List(&x.incoming, query)
 	if p != nil {
 		return p
 	}
-	x.answer(appendPage(nil, &page, query.Values))
+	x.answer(operations.AppendPage(nil, &page, query.Values))
 	return nil
 }
 
 func parseQuery(x *exchange) (node.Query, *problem.Problem) {
-	q := node.Query{Prefix: x.query("prefix"), After: object.Key(x.query("after"))}
+	q := node.Query{Prefix: x.Query("prefix"), After: object.Key(x.Query("after"))}
 	var badLimit, badValues error
-	q.Limit, badLimit = strconv.Atoi(cmp.Or(x.query("limit"), strconv.Itoa(maxPage)))
-	q.Values, badValues = strconv.ParseBool(cmp.Or(x.query("values"), "false"))
+	q.Limit, badLimit = strconv.Atoi(cmp.Or(x.Query("limit"), strconv.Itoa(operations.MaxPage)))
+	q.Values, badValues = strconv.ParseBool(cmp.Or(x.Query("values"), "false"))
 	switch {
-	case badLimit != nil || q.Limit < 1 || q.Limit > maxPage:
-		return q, problem.Invalid.Because("limit is a number from 1 to %d", maxPage)
+	case badLimit != nil || q.Limit < 1 || q.Limit > operations.MaxPage:
+		return q, problem.Invalid.Because("limit is a number from 1 to %d", operations.MaxPage)
 	case badValues != nil:
 		return q, problem.Invalid.Because("values is true or false")
-	case !isPrefix(q.Prefix):
+	case !operations.IsPrefix(q.Prefix):
 		return q, problem.Invalid.Because("no key starts with %q", q.Prefix)
-	case !isPrefix(string(q.After)):
+	case !operations.IsPrefix(string(q.After)):
 		return q, problem.Invalid.Because("after is a key or the beginning of one, of at most %d bytes", object.MaxKeyBytes)
 	}
 	return q, nil
@@ -113,11 +114,11 @@ func (s *Server) where(x *exchange) *problem.Problem {
 	if p != nil {
 		return p
 	}
-	location, p := s.admin.where(key, x.timeout)
+	location, p := s.admin.Where(key, x.Timeout)
 	if p != nil {
 		return p
 	}
-	return x.answerWith(location)
+	return x.AnswerWith(location)
 }
 
 // parseConditions reads If-Match and If-None-Match. What it cannot honour is an
@@ -155,14 +156,14 @@ func versionInTag(tag string) string {
 
 // describeRun adds to an answer, and to the metrics, what the runner has noted of its operation or read.
 func (s *Server) describeRun(x *exchange) {
-	if !x.replied {
+	if !x.Replied {
 		return
 	}
-	s.explainTime(x, &x.reply, x.wait)
-	s.nameHolder(x, &x.reply)
-	x.tellTime(&x.reply)
-	if x.op != nil && x.reply.Outcome.Status.Ran() {
-		s.metrics.observePhases(&x.reply, x.wait)
+	s.explainTime(x, &x.Reply, x.Wait)
+	s.nameHolder(x, &x.Reply)
+	x.tellTime(&x.Reply)
+	if x.Op != nil && x.Reply.Outcome.Status.Ran() {
+		s.metrics.observePhases(&x.Reply, x.Wait)
 	}
 }
 
@@ -182,7 +183,7 @@ func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duratio
 		return
 	}
 	timing := fmt.Sprintf("travel;dur=%.3f, gather;dur=%.3f, commit;dur=%.3f, total;dur=%.3f",
-		millis(travel(answer, wait)), millis(answer.Gather), millis(answer.Commit), millis(time.Since(x.Time())))
+		operations.Millis(travel(answer, wait)), operations.Millis(answer.Gather), operations.Millis(answer.Commit), operations.Millis(time.Since(x.Time())))
 	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil {
 		timing += fmt.Sprintf(", holder;desc=%q", holder.Name)
 	}
@@ -192,7 +193,7 @@ func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duratio
 // nameHolder tells a service that asks where to send its next request for the same objects. A user
 // makes too few requests to gain from that, and her limits are counted at each proxy.
 func (s *Server) nameHolder(x *exchange, answer *node.Answer) {
-	if !answer.Direct || x.identity != nil || len(x.header("Fletch-Direct")) == 0 {
+	if !answer.Direct || x.Identity != nil || len(x.header("Fletch-Direct")) == 0 {
 		return
 	}
 	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil {

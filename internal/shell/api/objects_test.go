@@ -11,6 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -289,7 +290,7 @@ func TestATokenGetsOnlyAFewPagesAtOnce(t *testing.T) {
 	entered, proceed := make(chan bool), make(chan bool)
 	defer close(proceed)
 	h.play(script{before: func() { entered <- true; <-proceed }})
-	for range pagesAtOnce {
+	for range operations.PagesAtOnce {
 		h.dial(t).say(head("GET /v1/objects"))
 		<-entered
 	}

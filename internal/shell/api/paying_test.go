@@ -4,21 +4,23 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 func (h *harness) expectThrottled(t *testing.T) {
 	t.Helper()
-	defer h.server.conns.closeAll()
-	eventually(t, "the connection waited for the throttle", func() bool { return h.server.throttle.waiting() == 1 })
+	defer h.server.conns.CloseAll()
+	eventually(t, "the connection waited for the throttle", func() bool { return h.server.throttle.Waiting() == 1 })
 }
 
 func TestOrdinaryOperationsNeverWaitForTheThrottle(t *testing.T) {
 	h := start(t, Config{})
 	w := h.dial(t)
 	h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
-	h.server.throttle.choke(time.Hour)
+	h.server.throttle.Choke(time.Hour)
 	for range 50 {
-		h.expect(w.say(request("PUT /v1/objects/a", "", strings.Repeat("1", smallBody))).reply(), 200, "")
+		h.expect(w.say(request("PUT /v1/objects/a", "", strings.Repeat("1", admit.SmallBody))).reply(), 200, "")
 		h.expect(w.say(head("GET /v1/objects/a")).reply(), 200, "")
 	}
 }
@@ -42,7 +44,7 @@ func TestAllOtherWorkWaitsForTheThrottle(t *testing.T) {
 			h := start(t, Config{})
 			w := h.dial(t)
 			h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
-			h.server.throttle.choke(time.Hour)
+			h.server.throttle.Choke(time.Hour)
 			w.say(text)
 			h.expectThrottled(t)
 		})

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 )
 
 func TestAModuleIsListedShownRolledBackAndRemoved(t *testing.T) {
@@ -56,7 +57,7 @@ func TestAnEmptyFileReplacesNoModule(t *testing.T) {
 
 func TestAModulesRulesGoAndReturnWithIt(t *testing.T) {
 	h := start(t, Config{})
-	ann := h.login(maxLimit, 0).as("ann")
+	ann := h.login(admin.MaxLimit, 0).as("ann")
 	h.expect(h.send("PUT /v1/procedures/m", "allow_read('open')\nallow_call('f', write = ['open'], may_be_absent = ['open'])\ndef f(objects, args): pass",
 		"Content-Type: text/plain"), 200, "")
 	expect := func(read, call int) {
@@ -154,7 +155,7 @@ func TestAModuleThatAnOldProxyCouldNotCompileWaitsForTheClusterVersion(t *testin
 	raise(1)
 	for _, source := range sources {
 		h.expect(h.send("PUT /v1/procedures/m", source, "Content-Type: text/plain"), 400, "needs cluster version 2")
-		if _, p := checkSetup(&client.Setup{Modules: []client.ModuleSource{{Module: client.Module{Name: "m"}, Source: source}}}, 1); p == nil {
+		if _, p := admin.CheckSetup(&client.Setup{Modules: []client.ModuleSource{{Module: client.Module{Name: "m"}, Source: source}}}, 1); p == nil {
 			t.Errorf("a restore takes %q", source)
 		}
 	}

@@ -28,13 +28,13 @@ func (x *exchange) parseSent() *problem.Problem {
 	if err != nil || sent == 0 {
 		return problem.Invalid.Because("Fletch-Sent is the cluster's time in milliseconds since 1970, and not %.40q", text)
 	}
-	x.attempt.Sent = object.Millis(sent)
+	x.Attempt.Sent = object.Millis(sent)
 	return nil
 }
 
 // tellTime gives a service the cluster's time at which its request came, from which it reckons Fletch-Sent. A user has been told already.
 func (x *exchange) tellTime(answer *node.Answer) {
-	if x.identity == nil && answer.Outcome.Status.Ran() && answer.Wall != 0 {
+	if x.Identity == nil && answer.Outcome.Status.Ran() && answer.Wall != 0 {
 		came := int64(answer.Wall) - time.Since(x.Time()).Milliseconds()
 		x.Response.Header.SetBytesV("Fletch-Time", strconv.AppendInt(x.scratch.out[:0], came, 10))
 	}
@@ -49,16 +49,16 @@ func (s *Server) prove(x *exchange, r *route) *problem.Problem {
 	if !r.needsProof() {
 		return nil
 	}
-	began, patience := time.Now(), x.timeout
+	began, patience := time.Now(), x.Timeout
 	optional := r.freshness() < node.CaughtUp
 	if optional {
-		patience = min(x.timeout/4, diagnosisPatience)
+		patience = min(x.Timeout/4, diagnosisPatience)
 	}
-	x.conn.socket.rest()
+	x.conn.Socket.Rest()
 	if !s.backend.Prove(patience) && !optional {
 		return problem.FromRequest(object.Unavailable, node.Unproved, true)
 	}
-	x.timeout = x.left(began)
+	x.Timeout = x.Left(began)
 	return s.reauthorize(x)
 }
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/halden-market/fletch/internal/shell/api/admit"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -111,7 +113,7 @@ func (s *Server) checkInputs(x *exchange, r *route) *problem.Problem {
 // A server in between may merge slashes, resolve dots or fold case, and so turn one key or name into another.
 func (x *exchange) checkTarget() *problem.Problem {
 	sent, arrived := x.header("Fletch-Target"), x.RequestURI()
-	if len(sent) == 0 || bytes.Equal(sent, arrived) || canonicalTarget(string(sent)) == canonicalTarget(string(arrived)) {
+	if len(sent) == 0 || bytes.Equal(sent, arrived) || operations.CanonicalTarget(string(sent)) == operations.CanonicalTarget(string(arrived)) {
 		return nil
 	}
 	return problem.Invalid.Because("this was sent to %.400q, but a server on the way has changed that to %.400q", sent, arrived)
@@ -165,10 +167,10 @@ func (s *Server) checkNoBody(x *exchange) *problem.Problem {
 	if length := x.Request.Header.ContentLength(); length <= 0 && length != -1 {
 		return nil
 	}
-	if x.token == nil { // nothing is read for a stranger
+	if x.Token == nil { // nothing is read for a stranger
 		return problem.TooLarge.Because("this request takes no body")
 	}
-	body, p := s.body(x, smallBody)
+	body, p := s.body(x, admit.SmallBody)
 	if p == nil && !slices.Contains([]string{"", "{}", "null"}, string(bytes.TrimSpace(body))) {
 		return problem.Invalid.Because("this request takes no body; /openapi.yaml has its parameters and headers")
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/traffic"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -22,13 +23,13 @@ import (
 var reasons = []string{"door", "holder", "pending", "caller", "memory", "costly", "large", "follow_ups", "diverted", "unavailable", "other"}
 
 var reasonByDetail = map[string]string{
-	doorFull:              "door",
+	admit.DoorFull:        "door",
 	origin.HolderFull:     "holder",
 	origin.TooManyPending: "pending",
 	budget.Refusal:        "memory",
 	origin.Costly:         "costly",
-	largeRequests:         "large",
-	largeAnswers:          "large",
+	admit.LargeRequests:   "large",
+	admit.LargeAnswers:    "large",
 	budget.Throttled:      "large",
 	followup.TooMany:      "follow_ups",
 }
@@ -49,10 +50,10 @@ func reasonOf(p *problem.Problem) string {
 // refusedPriority is an operation's priority, as far as it had been read when it was refused.
 func (s *Server) refusedPriority(x *exchange) object.Priority {
 	usual := object.Normal
-	if x.reads() || x.readOnly {
+	if x.reads() || x.ReadOnly {
 		usual = object.Low
 	}
-	return max(s.priorityOf(x, usual), x.priority)
+	return max(s.priorityOf(x, usual), x.Priority)
 }
 
 // refusalSpan is the least time over which a rate of refusals is taken. Reports may follow each other closely.

@@ -15,6 +15,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 func TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout(t *testing.T) {
@@ -23,12 +24,12 @@ func TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout(t *testing.T) {
 	c, err := net.Dial("tcp", h.addr)
 	must(t, err)
 	defer func() { _ = c.Close() }()
-	value := `"` + strings.Repeat("x", 4*smallBody) + `"`
+	value := `"` + strings.Repeat("x", 4*admit.SmallBody) + `"`
 	_, err = fmt.Fprintf(c, "PUT /v1/objects/a HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\n"+
-		"Fletch-Timeout: %v\r\nContent-Length: %d\r\n\r\n%s", adminSecret, timeout, len(value), value[:3*smallBody])
+		"Fletch-Timeout: %v\r\nContent-Length: %d\r\n\r\n%s", adminSecret, timeout, len(value), value[:3*admit.SmallBody])
 	must(t, err)
 	time.Sleep(pause)
-	_, err = io.WriteString(c, value[3*smallBody:])
+	_, err = io.WriteString(c, value[3*admit.SmallBody:])
 	must(t, err)
 	answer, err := http.ReadResponse(bufio.NewReader(c), nil)
 	must(t, err)
@@ -75,7 +76,7 @@ func TestAWaitForTheThrottleEndsWithTheTimeout(t *testing.T) {
 		return
 	}
 	h := start(t, Config{})
-	h.server.throttle.choke(2 * time.Second)
+	h.server.throttle.Choke(2 * time.Second)
 	began := time.Now()
 	got := h.send("GET /v1/objects/a", "", "Fletch-Timeout: 200ms")
 	if took := time.Since(began); took > time.Second {

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 )
 
 // Each line has one value, first in its canonical spelling, which stored receipts depend on.
@@ -29,7 +30,7 @@ var spellings = [][]string{
 func TestEqualValuesAndNoOthersHaveOneCanonicalSpelling(t *testing.T) {
 	for _, same := range spellings {
 		for _, text := range same {
-			if got := canonicalJSON([]byte(text)); string(got) != same[0] {
+			if got := operations.CanonicalJSON([]byte(text)); string(got) != same[0] {
 				t.Errorf("%s becomes %s, want %s", text, got, same[0])
 			}
 		}
@@ -41,9 +42,9 @@ func FuzzCanonicalJSON(f *testing.F) {
 		f.Add([]byte(same[len(same)-1]))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		once := canonicalJSON(text)
-		if json.Valid(text) && !json.Valid(once) || !bytes.Equal(canonicalJSON(once), once) {
-			t.Errorf("%s becomes %s, and then %s", text, once, canonicalJSON(once))
+		once := operations.CanonicalJSON(text)
+		if json.Valid(text) && !json.Valid(once) || !bytes.Equal(operations.CanonicalJSON(once), once) {
+			t.Errorf("%s becomes %s, and then %s", text, once, operations.CanonicalJSON(once))
 		}
 	})
 }

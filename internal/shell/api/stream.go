@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 const (
@@ -22,9 +23,9 @@ const (
 // what it has been told, and the topics have the rest.
 type stream struct {
 	conn  *conn
-	owner owner
-	seat  entry                        // in streams.seats
-	cost  entry                        // in watchedMemory.costs
+	owner admit.Owner
+	seat  admit.Entry                  // in streams.seats
+	cost  admit.Entry                  // in watchedMemory.costs
 	valid func(now object.Millis) bool // whether its token still is
 	keys  []watched
 	// first is the key to look at first, so that busy ones cannot starve the others.
@@ -61,13 +62,13 @@ type tally struct {
 }
 
 // blocked reports whether the client has yet to take what it was last sent.
-func (s *stream) blocked() bool { return !s.conn.socket.outbox.Empty() }
+func (s *stream) blocked() bool { return !s.conn.Socket.Outbox.Empty() }
 
 // send writes what is due, as far as the connection takes it at once. It reports whether more is due.
 func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more bool, err error) {
 	if s.blocked() {
-		s.conn.socket.credit -= syscallCost
-		taken, err := s.conn.socket.outbox.Flush()
+		s.conn.Socket.Credit -= admit.SyscallCost
+		taken, err := s.conn.Socket.Outbox.Flush()
 		if taken > 0 {
 			s.tookAt = now
 		}
@@ -90,7 +91,7 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 		}
 		s.tookAt = now
 		s.wakeAt = now
-		s.conn.socket.credit -= eventCost
+		s.conn.Socket.Credit -= eventCost
 		if _, err := s.conn.Write(b); err != nil || s.blocked() {
 			return false, err
 		}

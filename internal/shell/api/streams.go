@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 	monotonic "github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/rawio"
@@ -23,9 +24,9 @@ type streams struct {
 
 	mu       sync.Mutex
 	topics   map[object.Key]*topic
-	changed  []*topic        // whose latest copy the writer has not seen
-	arrivals []*stream       // that the writer has not seen
-	seats    ledger[*stream] // from open until forget, or until it has to give way
+	changed  []*topic              // whose latest copy the writer has not seen
+	arrivals []*stream             // that the writer has not seen
+	seats    admit.Ledger[*stream] // from open until forget, or until it has to give way
 	quotas   watchQuotas
 	writing  bool
 }
@@ -60,25 +61,25 @@ func newStreams(s *Server) *streams {
 func (ss *streams) count() int {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	return ss.seats.total()
+	return ss.seats.Total()
 }
 
 // open returns a stream that has not started.
 func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis) bool) (*stream, *problem.Problem) {
 	now := monotonic.Mono()
-	s := &stream{conn: x.conn, owner: x.credential().owner(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
-	s.perRequest = x.perRequest()
-	s.leased, s.leaseEnds = x.query("lease") == "true", now+watch.LiveFor
+	s := &stream{conn: x.conn, owner: x.Credential().Owner(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
+	s.perRequest = x.PerRequest()
+	s.leased, s.leaseEnds = x.Query("lease") == "true", now+watch.LiveFor
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if p := ss.quotas.check(s.owner, x.identity != nil, keys, ss.topics); p != nil {
+	if p := ss.quotas.check(s.owner, x.Identity != nil, keys, ss.topics); p != nil {
 		ss.server.metrics.overWatched.Inc()
 		return nil, p
 	}
 	if !ss.makeRoomFor(s.owner) {
 		return nil, problem.Unavailable.Because("this proxy has too many watchers; use another")
 	}
-	s.seat = ss.seats.add(s, s.owner, streaming, 1)
+	s.seat = ss.seats.Add(s, s.owner, admit.Streaming, 1)
 	for i, key := range keys {
 		if ss.topics[key] == nil {
 			ss.topics[key] = &topic{key: key, streams: map[*stream]struct{}{}}
@@ -92,17 +93,17 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 
 // makeRoomFor reports whether an owner may have another stream. A quarter of the connections are kept for
 // requests. Beyond that, whoever has most streams loses her oldest, which the writer ends at its next turn.
-func (ss *streams) makeRoomFor(o owner) bool {
-	if 4*ss.seats.total() < 3*ss.server.conns.limit {
+func (ss *streams) makeRoomFor(o admit.Owner) bool {
+	if 4*ss.seats.Total() < 3*ss.server.conns.Limit {
 		return true
 	}
-	richer := ss.seats.richerThan(o)
+	richer := ss.seats.RicherThan(o)
 	if richer == nil {
 		return false
 	}
-	victim := ss.seats.first(richer, anything)
-	ss.seats.remove(&victim.seat)
-	ss.server.conns.close(&victim.conn.connection)
+	victim := ss.seats.First(richer, admit.Anything)
+	ss.seats.Remove(&victim.seat)
+	ss.server.conns.Close(&victim.conn.Connection)
 	ss.evicted.Add(1)
 	return true
 }
@@ -111,7 +112,7 @@ func (ss *streams) makeRoomFor(o owner) bool {
 func (ss *streams) forget(s *stream) (keys []object.Key) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	ss.seats.remove(&s.seat)
+	ss.seats.Remove(&s.seat)
 	ss.quotas.remove(s)
 	for _, w := range s.keys {
 		keys = append(keys, w.topic.key)
@@ -127,13 +128,13 @@ func (ss *streams) forget(s *stream) (keys []object.Key) {
 func (ss *streams) start(s *stream) {
 	c := s.conn
 	_ = c.SetDeadline(time.Time{})
-	outbox, err := rawio.NewOutbox(c.socket.Conn, 2*ss.server.config.Limits.Write)
+	outbox, err := rawio.NewOutbox(c.Socket.Conn, 2*ss.server.config.Limits.Write)
 	if err != nil {
 		ss.end(s)
 		return
 	}
-	c.socket.outbox = outbox
-	c.endRequest() // so that a shutdown closes it
+	c.Socket.Outbox = outbox
+	c.EndRequest() // so that a shutdown closes it
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.arrivals = append(ss.arrivals, s)
@@ -145,7 +146,7 @@ func (ss *streams) start(s *stream) {
 }
 
 func (ss *streams) end(s *stream) {
-	ss.server.conns.close(&s.conn.connection)
+	ss.server.conns.Close(&s.conn.Connection)
 	ss.server.backend.Unwatch(ss.forget(s))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	monotonic "github.com/halden-market/fletch/internal/shell/clock"
 )
 
@@ -20,10 +21,10 @@ const (
 	// whose time is precious, and whose own watchers have no distance to wait for.
 	busyLoad = 0.5
 	// turnCost is that of looking at one key of a stream, and eventCost what a write takes beyond
-	// syscallCost. debtLimit is how much work is paid for at once.
+	// admit.SyscallCost. debtLimit is how much work is paid for at once.
 	turnCost  = 50 * time.Nanosecond
 	eventCost = 6 * time.Microsecond
-	debtLimit = burst / slowdown / 2
+	debtLimit = admit.Burst / admit.Slowdown / 2
 )
 
 // PassLength is the least time from the start of a pass that made some writes to the start of
@@ -153,12 +154,12 @@ func (w *streamWriter) pass() (writes uint64) {
 	due := w.due
 	w.due = nil
 	var count tally
-	wall := w.server.clock.now()
+	wall := w.server.clock.Now()
 	began := monotonic.Mono()
 	now := began
 	for _, s := range due {
 		if w.debt >= debtLimit {
-			_ = w.server.throttle.wait(watchers, w.debt, nil)
+			_ = w.server.throttle.Wait(admit.Watchers, w.debt, nil)
 			w.debt = 0
 			w.takeNews() // the rest of a long pass should not get old states
 			now = monotonic.Mono()
@@ -175,10 +176,10 @@ func (w *streamWriter) turn(s *stream, now time.Duration, wall object.Millis, co
 		w.drop(s)
 		return
 	}
-	socket := &s.conn.socket
-	socket.credit = 0
+	socket := &s.conn.Socket
+	socket.Credit = 0
 	more, err := s.send(now, w.scratch[:], count)
-	w.debt += turnCost*time.Duration(len(s.keys)) - socket.credit
+	w.debt += turnCost*time.Duration(len(s.keys)) - socket.Credit
 	switch {
 	case errors.Is(err, syscall.ETIMEDOUT), err == nil && s.blocked() && now-s.tookAt > w.patience(s):
 		w.dropped.Add(1)
@@ -195,7 +196,7 @@ func (w *streamWriter) turn(s *stream, now time.Duration, wall object.Millis, co
 // patience is how long a stream may take nothing.
 func (w *streamWriter) patience(s *stream) time.Duration {
 	if w.crowded && s.rest != nil {
-		return answerGrace
+		return admit.AnswerGrace
 	}
 	return w.server.config.Limits.Write
 }
@@ -203,7 +204,7 @@ func (w *streamWriter) patience(s *stream) time.Duration {
 func (w *streamWriter) drop(s *stream) {
 	w.payForLingering(s, monotonic.Mono())
 	delete(w.all, s)
-	w.memory.costs.remove(&s.cost)
+	w.memory.costs.Remove(&s.cost)
 	for _, k := range s.keys {
 		delete(k.topic.streams, s)
 		w.memory.measure(k.topic)

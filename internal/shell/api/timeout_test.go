@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/issuer"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 func TestASecondStepGetsWhatIsLeftOfTheTimeout(t *testing.T) {
@@ -17,7 +18,7 @@ func TestASecondStepGetsWhatIsLeftOfTheTimeout(t *testing.T) {
 	expectLess := func(step string) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.timeout > defaultTimeout-firstStep {
+		if h.timeout > admit.DefaultTimeout-firstStep {
 			t.Errorf("%s had %v", step, h.timeout)
 		}
 	}
@@ -40,11 +41,11 @@ func TestTheWaitAtTheDoorCountsAgainstTheTimeout(t *testing.T) {
 	const timeout, wait = 200 * time.Millisecond, 10 * time.Millisecond
 	const rest = "Fletch-Timeout: 200ms\r\nContent-Length: 1\r\n\r\n1"
 	h := start(t, Config{})
-	h.server.door.fill()
+	h.server.door.Fill()
 	c := h.knock("PUT /v1/objects/a", rest)
 	time.Sleep(wait)
 
-	if claim, patience, found := h.server.door.tellFirst(Verdict{}); !found || claim.Priority != object.Normal || patience > timeout/2 {
+	if claim, patience, found := h.server.door.TellFirst(admit.Verdict{}); !found || claim.Priority != object.Normal || patience > timeout/2 {
 		t.Errorf("it would have waited for %v, with the claim %+v", patience, claim)
 	}
 	answer, err := http.ReadResponse(bufio.NewReader(c), nil)

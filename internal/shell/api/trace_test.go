@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/tracing"
 )
 
@@ -26,7 +27,7 @@ func newTracer(t testing.TB, limit int) *tracing.Tracer {
 
 func TestAShopperCannotUseUpTheTracesOfServices(t *testing.T) {
 	h := start(t, Config{Tracer: newTracer(t, 1)})
-	ann := h.login(maxLimit, 0).as("ann")
+	ann := h.login(admin.MaxLimit, 0).as("ann")
 	call := func(headers ...string) (trace string) {
 		trace = h.expect(h.send("POST /v1/call/wallet.add", `{"write":["wallet/ann"]}`, headers...), 200, "").Header.Get("Fletch-Trace")
 		if ops, _ := h.seen(); ops[len(ops)-1].Traced != (trace != "") {

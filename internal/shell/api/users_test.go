@@ -21,6 +21,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/issuer"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 const walletCode = `
@@ -66,7 +68,7 @@ func (l login) as(sub string) string { return "Authorization: Bearer " + l.token
 
 func TestAUserCanDoOnlyWhatAModuleAllows(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	ann := l.as("auth0|ann")
 	own := "wallet/" + client.Segment("auth0|ann")
 	h.expect(h.send("GET /v1/caller", "", ann), 200, `"sub":"auth0:7Cann","claims":{"home":"osaka"`)
@@ -80,7 +82,7 @@ func TestAUserCanDoOnlyWhatAModuleAllows(t *testing.T) {
 	h.expect(h.send("GET /v1/objects/wallet/nobody", "", ann), 403, "no rule") // the same, so it does not tell who exists
 	h.expect(h.send("POST /v1/call/wallet.add", `{"write":["wallet/bob"]}`, ann), 403, "may call wallet.add only")
 	h.expect(h.send("POST /v1/call/wallet.add", `{"write":["`+own+`"],"read":["secret"]}`, ann), 403, "may call wallet.add only")
-	h.expect(h.send("POST /v1/call/wallet.add", `{"write":["`+own+`"],"args":"`+strings.Repeat("x", smallBody)+`"}`, ann), 413, "at most")
+	h.expect(h.send("POST /v1/call/wallet.add", `{"write":["`+own+`"],"args":"`+strings.Repeat("x", admit.SmallBody)+`"}`, ann), 413, "at most")
 	for _, procedure := range []string{"wallet.mint", "wallet.missing", "counter.add", "missing.add"} {
 		h.expect(h.send("POST /v1/call/"+procedure, `{"write":["`+own+`"]}`, ann), 403, "no rule")
 	}
@@ -108,7 +110,7 @@ func TestAUserCanDoOnlyWhatAModuleAllows(t *testing.T) {
 
 func TestAUserIsToldTheTime(t *testing.T) {
 	h := start(t, Config{})
-	ann := h.login(maxLimit, 0).as("ann")
+	ann := h.login(admin.MaxLimit, 0).as("ann")
 	for _, request := range []string{"GET /v1/caller", "GET /v1/objects/forbidden"} {
 		told, _ := strconv.ParseInt(h.send(request, "", ann).Header.Get("Fletch-Time"), 10, 64)
 		if time.Since(time.UnixMilli(told)).Abs() > time.Hour {
@@ -119,7 +121,7 @@ func TestAUserIsToldTheTime(t *testing.T) {
 
 func TestAUsersIDsAreHersAlone(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	h.expect(h.send("PUT /v1/objects/pot/1", "0"), 200, "")
 	id := "Idempotency-Key: " + client.NewID()
 	add := func(as, want string) {
@@ -183,7 +185,7 @@ func TestLargeArgsUseUpAUsersRate(t *testing.T) {
 
 func TestAbsentKeysUseUpAUsersRate(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	began, stubs := time.Now(), 0
 	for i := range 100 {
 		if h.send("POST /v1/call/wallet.add", fmt.Sprintf(`{"write":["pot/%d"]}`, i), l.as("ann")).StatusCode == 409 {
@@ -216,7 +218,7 @@ func TestAFailedCallCostsAUserMoreThanAGoodOne(t *testing.T) {
 
 func TestAUsersReadsAreKnownToBeHers(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	readers := map[object.Caller]bool{}
 	for _, sub := range []string{"ann", "ann", "bob"} {
 		h.send("GET /v1/objects/public/a", "", l.as(sub))
@@ -231,7 +233,7 @@ func TestAUsersReadsAreKnownToBeHers(t *testing.T) {
 func TestAUserHasOnlyHerShareOfConnections(t *testing.T) {
 	const share = 3
 	h := start(t, Config{})
-	l := h.login(maxLimit, share)
+	l := h.login(admin.MaxLimit, share)
 	open := func(request, sub, body string) (net.Conn, *bufio.Reader) {
 		c, err := net.Dial("tcp", h.addr)
 		must(t, err)
@@ -276,7 +278,7 @@ func TestAUserHasOnlyHerShareOfConnections(t *testing.T) {
 
 // awaitIdle waits until the server has finished with a caller's requests, which is a moment after it has answered them.
 func (h *harness) awaitIdle(caller string) {
-	for h.server.conns.isBusy(caller) {
+	for h.server.conns.IsBusy(caller) {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -284,7 +286,7 @@ func (h *harness) awaitIdle(caller string) {
 func TestAUsersStreamsEndWithHerRightToThem(t *testing.T) {
 	t.Parallel()
 	h := start(t, Config{})
-	l := h.login(maxLimit, 2)
+	l := h.login(admin.MaxLimit, 2)
 	h.expect(h.send("GET /v1/watch?key=wallet/ann&key=wallet/bob", "", l.as("ann")), 403, "no rule")
 	own, public := h.listen(l.token("ann"), "key=wallet/ann"), h.listen(l.token("ann"), "key=public/a")
 	h.expect(h.send("GET /v1/watch?key=public/a", "", l.as("ann")), 429, "2 connections")
@@ -380,7 +382,7 @@ func TestRegisteringAnIssuer(t *testing.T) {
 
 func TestTheClientRenewsATokenThatIsRefused(t *testing.T) {
 	h := start(t, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	var asked atomic.Int32
 	c, err := client.New(client.Config{URLs: []string{"http://" + h.addr}, Transport: h, TokenSource: func(context.Context) (string, error) {
 		switch asked.Add(1) {
@@ -414,7 +416,7 @@ func TestTheClientRenewsATokenThatIsRefused(t *testing.T) {
 func BenchmarkUsers(b *testing.B) {
 	const users = 20_000
 	h := start(b, Config{})
-	l := h.login(maxLimit, 0)
+	l := h.login(admin.MaxLimit, 0)
 	s := New(Config{Backend: instant{h.fake, node.Answer{Outcome: object.Outcome{Result: []byte("1"), Versions: []object.Version{7}}}}})
 	for name, as := range map[string]func(string) string{"service": func(string) string { return adminSecret }, "jwt": l.token} {
 		var tapes tape

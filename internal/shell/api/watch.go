@@ -5,6 +5,8 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -20,7 +22,7 @@ func (s *Server) watch(x *exchange) *problem.Problem {
 		return nil
 	}
 	// The stream comes first, so that it cannot miss the core's first word.
-	stream, p := s.streams.open(x, keys, s.auth.stillValid(&x.incoming, keys))
+	stream, p := s.streams.open(x, keys, s.auth.StillValid(&x.incoming, keys))
 	if p != nil {
 		return p
 	}
@@ -29,7 +31,7 @@ func (s *Server) watch(x *exchange) *problem.Problem {
 		return problem.FromRequest(refusal.Outcome.Status, refusal.Outcome.Detail, refusal.RetryAtOnce)
 	}
 	x.conn.stream = stream
-	s.conns.move(x.connection, streaming)
+	s.conns.Move(x.Connection, admit.Streaming)
 	x.SetContentType("text/event-stream")
 	x.Response.Header.Set("X-Accel-Buffering", "no") // for nginx
 	x.Response.SkipBody = true
@@ -51,7 +53,7 @@ func (x *exchange) watchedKeys() (keys []object.Key, p *problem.Problem) {
 			keys = append(keys, key)
 		}
 	}
-	return keys, x.mayTouch(keys...)
+	return keys, x.MayTouch(keys...)
 }
 
 // Publish takes the core's news for watchers. It does not wait for any of them.
@@ -59,11 +61,11 @@ func (s *Server) Publish(copies []watch.Copy) { s.streams.publish(copies) }
 
 func encodeObject(c *watch.Copy) []byte {
 	b := append(make([]byte, 0, len(c.Key)+len(c.Value)+80), "event: object\ndata: "...)
-	b = appendKey(b, c.Key)
+	b = operations.AppendKey(b, c.Key)
 	if !c.Exists() {
-		return append(appendVersion(b, 0), "}\n\n"...)
+		return append(operations.AppendVersion(b, 0), "}\n\n"...)
 	}
-	return append(appendValue(b, c.Visible()), "}\n\n"...) // a value is stored without white space, so it is one line
+	return append(operations.AppendValue(b, c.Visible()), "}\n\n"...) // a value is stored without white space, so it is one line
 }
 
 func appendNotice(b []byte, event string, key object.Key) []byte {

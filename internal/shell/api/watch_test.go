@@ -196,7 +196,7 @@ func TestHeartbeatsDoNotLengthenAPass(t *testing.T) {
 	must(t, err)
 	defer func() { _ = socket.Close() }()
 	s := &stream{conn: &conn{Conn: socket}}
-	s.conn.socket.outbox, err = rawio.NewOutbox(socket, time.Hour)
+	s.conn.Socket.Outbox, err = rawio.NewOutbox(socket, time.Hour)
 	must(t, err)
 	var count tally
 	_, err = s.send(heartbeatEvery, nil, &count)

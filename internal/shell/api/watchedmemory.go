@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 type watchedMemory struct {
 	bytes int
 	// costs has each stream's part of that, in units of leastWatchedBytes, as it was when room was last needed.
-	costs ledger[*stream]
+	costs admit.Ledger[*stream]
 }
 
 // measure must follow each change of a topic's state or its streams.
@@ -40,9 +41,9 @@ func (m *watchedMemory) charge(s *stream) {
 	for _, k := range s.keys {
 		bytes += k.topic.bytes / len(k.topic.streams)
 	}
-	if units := max(bytes/leastWatchedBytes, 1); units != s.cost.amount {
-		m.costs.remove(&s.cost)
-		s.cost = m.costs.add(s, s.owner, streaming, units)
+	if units := max(bytes/leastWatchedBytes, 1); units != s.cost.Amount {
+		m.costs.Remove(&s.cost)
+		s.cost = m.costs.Add(s, s.owner, admit.Streaming, units)
 	}
 }
 
@@ -57,7 +58,7 @@ func (w *streamWriter) freeMemory() {
 	}
 	for costs := &w.memory.costs; w.memory.bytes > mostWatchedBytes; {
 		w.evicted.Add(1)
-		w.drop(costs.first(&costs.all, anything))
+		w.drop(costs.First(&costs.All, admit.Anything))
 	}
 	w.due = slices.DeleteFunc(w.due, func(s *stream) bool {
 		_, open := w.all[s]

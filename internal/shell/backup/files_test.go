@@ -13,7 +13,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 )
 
@@ -115,7 +115,7 @@ func TestABackupThatARestoreWouldRefuseIsNotFinished(t *testing.T) {
 		"bad key":       {entries: []backup.Entry{{Key: "a b", Value: []byte("1")}}},
 		"out of order":  {entries: []backup.Entry{entries[1], entries[0]}},
 		"a line has at": {entries: []backup.Entry{heavy}},
-		"no version":    {spec: client.RestoreSpec{HighestVersion: api.MaxVersion + 1}},
+		"no version":    {spec: client.RestoreSpec{HighestVersion: admin.MaxVersion + 1}},
 		"m.star":        {spec: module("def (")},
 		"its setup has": {spec: module(strings.Repeat("<", jsonl.MaxBatch/6))},
 	} {
@@ -136,10 +136,10 @@ func TestABackupThatARestoreWouldRefuseIsNotFinished(t *testing.T) {
 
 func TestAnImportLeavesRoomForTheBackupsOfItsCluster(t *testing.T) {
 	var regions []byte
-	for n := range api.MaxInherited {
+	for n := range admin.MaxInherited {
 		regions = fmt.Appendf(regions, `{"key":"a@r%d","value":1}`+"\n", n)
 	}
-	for _, text := range [][]byte{regions, fmt.Appendf(nil, `{"key":"a","value":1,"version":%d}`, api.MaxVersion)} {
+	for _, text := range [][]byte{regions, fmt.Appendf(nil, `{"key":"a","value":1,"version":%d}`, admin.MaxVersion)} {
 		path := filepath.Join(t.TempDir(), "import.jsonl")
 		must(t, os.WriteFile(path, text, 0o600))
 		if _, err := Verify(t.Context(), path, nil); err == nil || !strings.Contains(err.Error(), "an import may") {

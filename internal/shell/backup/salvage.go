@@ -14,7 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 )
 
 // maxLostNames bounds the names in a salvage's report.
@@ -152,7 +152,7 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 	setup.Tokens = nil
 	w := newWriter(ctx, dest, &Manifest{At: time.UnixMilli(int64(a.Past)).UTC(), Shelves: len(readers), RestoreSpec: client.RestoreSpec{
 		ClusterVersion: int(a.Format.Required), HighestVersion: uint64(whole.Highest), UsedIDs: describeDates(whole.Used),
-		Regions: slices.Compact(slices.Sorted(slices.Values(regions))), Setup: api.DescribeSetup(setup, false),
+		Regions: slices.Compact(slices.Sorted(slices.Values(regions))), Setup: admin.DescribeSetup(setup, false),
 	}})
 	manifest, err := w.finish(whole.MergeSalvaged(readers, w.add, func(key object.Key) {
 		if losses.NameCount++; losses.NameCount <= maxLostNames {

@@ -23,7 +23,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
@@ -177,7 +177,7 @@ func (m *Manifest) parse(text []byte) error {
 	if m.ClusterVersion > int(format.Newest) {
 		return tooOldFor("the backup", m.ClusterVersion)
 	}
-	return api.CheckRestore(&m.RestoreSpec)
+	return admin.CheckRestore(&m.RestoreSpec)
 }
 
 // inOrder passes on objects for as long as their keys rise, from some key on.
@@ -263,7 +263,7 @@ func (s *Source) verifyImport(ctx context.Context, report Progress) error {
 	s.Regions = slices.Sorted(maps.Keys(regions))
 	s.ID = idOf(s.files[0].sum)
 	// The cluster adds regions and raises versions, and its backups must still restore.
-	if regions, version := api.MaxInherited/2, uint64(api.MaxVersion/2); len(s.Regions) > regions || s.HighestVersion > version {
+	if regions, version := admin.MaxInherited/2, uint64(admin.MaxVersion/2); len(s.Regions) > regions || s.HighestVersion > version {
 		return fmt.Errorf("an import may name %d regions, and have versions up to %d", regions, version)
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
 	"github.com/halden-market/fletch/library"
 )
@@ -56,7 +56,7 @@ func FromLibrary(name string) (*Module, error) {
 }
 
 func compile(name, source, path string) (*Module, error) {
-	compiled, err := api.CheckModule(name, source)
+	compiled, err := admin.CheckModule(name, source)
 	if err != nil {
 		return nil, err
 	}

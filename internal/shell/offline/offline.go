@@ -20,7 +20,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/allow"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 )
 
 // Cluster stands in for a healthy cluster that has every region and every endpoint.
@@ -67,7 +67,7 @@ func (c *Cluster) Get(key object.Key) object.Value {
 
 // Put stores some JSON.
 func (c *Cluster) Put(key object.Key, text []byte) error {
-	value, refusal := api.ReadValue(text)
+	value, refusal := operations.ReadValue(text)
 	if refusal != nil {
 		return refusal
 	}
@@ -150,7 +150,7 @@ func (c *Cluster) Call(r Request) Answer {
 	if err != nil {
 		return Answer{Err: &client.Error{Outcome: client.Refused, Code: "invalid", Detail: "malformed JSON: " + err.Error()}}
 	}
-	op, refusal := api.ReadCall(r.Procedure, body, r.User)
+	op, refusal := operations.ReadCall(r.Procedure, body, r.User)
 	if refusal != nil {
 		return Answer{Err: refusal}
 	}
@@ -159,7 +159,7 @@ func (c *Cluster) Call(r Request) Answer {
 		if module := c.modules[op.Call.Module]; module != nil {
 			rules = module.Rules()
 		}
-		if refusal := api.MayCall(&rules, op); refusal != nil {
+		if refusal := operations.MayCall(&rules, op); refusal != nil {
 			return Answer{Err: refusal}
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/offline"
 )
 
@@ -80,7 +80,7 @@ func (t *test) runNext(until object.Millis) (*client.FollowUp, error) {
 	if f == nil {
 		return nil, nil
 	}
-	ran := api.DescribeFollowUp(f)
+	ran := operations.DescribeFollowUp(f)
 	c := t.record(offline.Request{Procedure: ran.Procedure, Write: ran.Write, Read: ran.Read, Args: ran.Args, Scheduled: true}, answer)
 	if c.outcome() == faulty {
 		return nil, unexpected(c, "")
@@ -113,7 +113,7 @@ func (t *test) pending(a arguments) (starlark.Value, error) {
 	}
 	var calls []starlark.Value
 	for _, f := range t.cluster.Pending() {
-		described, err := t.describe(api.DescribeFollowUp(f))
+		described, err := t.describe(operations.DescribeFollowUp(f))
 		if err != nil {
 			return nil, err
 		}

@@ -1,3 +1,7 @@
+// Package problem has the answers other than success that a proxy gives to clients.
+//
+// It promises that each has one code, one status and one outcome, whichever protocol carries it, and that a failure
+// of the core is called "refused" only if that attempt can never take effect. A nil *Problem is success.
 package problem
 
 import (
@@ -19,7 +23,7 @@ type Problem struct {
 	Outcome  client.Outcome  `json:"outcome"`
 	Detail   string          `json:"detail"`
 	Error    bool            `json:"error,omitempty"`    // a procedure went wrong, and did not say no
-	SureFor  string          `json:"sure_for,omitempty"` // see allowForCopies
+	SureFor  string          `json:"sure_for,omitempty"` // see copies.go in package api
 	ID       string          `json:"id,omitempty"`
 	Versions json.RawMessage `json:"versions,omitempty"`
 	// Unreached are the shelves that keep a revocation from being confirmed.
@@ -108,7 +112,7 @@ func FromCore(status object.Status, detail string) *Problem {
 	return p
 }
 
-// FromRequest is fromCore for the requests that a client may be told to send again at once.
+// FromRequest is FromCore for the requests that a client may be told to send again at once.
 func FromRequest(status object.Status, detail string, atOnce bool) *Problem {
 	p := FromCore(status, detail)
 	if p != nil {

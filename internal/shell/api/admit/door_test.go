@@ -1,0 +1,193 @@
+package admit
+
+import (
+	"crypto/tls"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// manualAlarm rings only when a test says so.
+type manualAlarm struct{ set bool }
+
+func (a *manualAlarm) After(time.Duration) { a.set = true }
+func (a *manualAlarm) Close()              {}
+
+// doorstep is a door, and what has become of those who came to it.
+type doorstep struct {
+	t     *testing.T
+	door  Door
+	alarm manualAlarm
+
+	mu          sync.Mutex
+	started     map[object.Caller]int
+	retryAfters []time.Duration
+}
+
+func onDoorstep(t *testing.T, test func(*testing.T, *doorstep)) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &doorstep{t: t, started: map[object.Caller]int{}}
+		l.door.alarm = &l.alarm
+		defer l.door.Close()
+		test(t, l)
+	})
+}
+
+func (l *doorstep) arrive(who object.Caller, priority object.Priority, count int) {
+	for range count {
+		go func() {
+			v, _ := l.door.Pass(admission.Claim{Priority: priority, Caller: who, User: true, Cost: admission.ReadCost}, DefaultTimeout)
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if v.Refused {
+				l.retryAfters = append(l.retryAfters, v.RetryAfter)
+			} else {
+				l.started[who]++
+			}
+		}()
+	}
+	synctest.Wait()
+}
+
+// poll rings the alarm, some time after it was set.
+func (l *doorstep) poll(after time.Duration) {
+	if !l.alarm.set {
+		l.t.Fatal("operations wait, and no alarm is set")
+	}
+	l.alarm.set = false
+	l.door.polled(l.door.setAt + after)
+	synctest.Wait()
+}
+
+const flood, modest object.Caller = 1, 2
+
+func TestOperationsStartAFewAtATimeBetweenPolls(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		l.arrive(flood, object.Normal, 4*PerPoll)
+		l.arrive(modest, object.Normal, 3)
+		if l.started[flood] != PerPoll {
+			t.Errorf("%d started before the poller had its turn", l.started[flood])
+		}
+		l.poll(0)
+		if l.started[flood] != 2*PerPoll-3 || l.started[modest] != 3 {
+			t.Errorf("after one poll, %d of the flood and %d of the others have started", l.started[flood], l.started[modest])
+		}
+		l.poll(2 * DoorPatience)
+		if left := 4*PerPoll - l.started[flood]; left < PerPoll || len(l.retryAfters) != left {
+			t.Errorf("%d of the %d that had waited too long were refused", len(l.retryAfters), left)
+		}
+		if slices.Sort(l.retryAfters); len(slices.Compact(l.retryAfters)) < PerPoll {
+			t.Errorf("they are asked back after %v", l.retryAfters)
+		}
+	})
+}
+
+func TestBuyersPassBrowsersAtTheDoor(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		l.arrive(flood, object.Low, 3*PerPoll)
+		l.arrive(modest, object.High, PerPoll)
+		if l.started[modest] != PerPoll {
+			t.Errorf("%d buyers have started while browsers wait", l.started[modest])
+		}
+		for range 2 { // each halves the quota of browsers
+			l.arrive(flood, object.Low, PerPoll)
+			l.arrive(modest, object.High, PerPoll)
+			clear(l.started)
+			l.poll(40 * time.Millisecond)
+		}
+		if browsers := l.started[flood]; browsers == 0 || browsers > PerPoll/4 || l.started[modest] != PerPoll {
+			t.Errorf("%d browsers have started beside %d buyers", browsers, l.started[modest])
+		}
+	})
+}
+
+func TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrHalfItsTimeIsUp(t *testing.T) {
+	for _, c := range []struct {
+		busyFor time.Duration
+		want    bool
+	}{{2 * DoorPatience, true}, {DefaultTimeout * 3 / 4, false}} {
+		onDoorstep(t, func(t *testing.T, l *doorstep) {
+			config, ended := &tls.Config{}, make(chan error, 2*PerPoll)
+			PayForHandshakes(config, &l.door, DefaultTimeout)
+			l.arrive(flood, object.Normal, PerPoll)
+			for range cap(ended) {
+				go func() {
+					_, err := config.GetConfigForClient(&tls.ClientHelloInfo{Conn: &Socket{Account: Account{Credit: HandshakeCost}}})
+					ended <- err
+				}()
+			}
+			if synctest.Wait(); len(ended) > 0 {
+				t.Fatalf("%d handshakes passed a full door", len(ended))
+			}
+			l.poll(c.busyFor)
+			for len(ended) < cap(ended) {
+				l.poll(0)
+			}
+			all := true
+			for range cap(ended) {
+				all = <-ended == nil && all
+			}
+			if all != c.want {
+				t.Errorf("after %v, that all went on is %t", c.busyFor, all)
+			}
+		})
+	}
+}
+
+func TestAClosedDoorLetsEveryoneThrough(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		l.arrive(flood, object.Low, 3*PerPoll)
+		l.door.Close()
+		l.arrive(flood, object.Low, 3*PerPoll)
+		if l.started[flood] != 6*PerPoll {
+			t.Errorf("%d have started", l.started[flood])
+		}
+	})
+}
+
+func TestADoorsOwnAlarmKeepsItsLineMoving(t *testing.T) {
+	d := &Door{awaitRound: func() {}}
+	defer d.Close()
+	for range 10 * PerPoll {
+		d.Pass(admission.Claim{}, DefaultTimeout) // it would hang
+	}
+}
+
+func TestAPollIncludesARoundOfTheCore(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		round := make(chan struct{})
+		l.door.awaitRound = func() { <-round }
+		l.arrive(flood, object.High, PerPoll+1)
+		go l.door.rang()
+		synctest.Wait()
+		before := l.started[flood]
+		close(round)
+		synctest.Wait()
+		if before != PerPoll || l.started[flood] != PerPoll+1 {
+			t.Errorf("%d had started before the round, and %d after it", before, l.started[flood])
+		}
+	})
+}
+
+// openapi.yaml: Fletch-Timeout is "the longest wait ... of which a full proxy spends at most half before it starts the request".
+// TestALongRoundOutlastsNoTimeout shows that behind the door. At the door no poll comes while a round lasts.
+func TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		const timeout, round = 200 * time.Millisecond, 5 * time.Second
+		l.door.awaitRound = func() { time.Sleep(round) }
+		l.arrive(flood, object.Normal, PerPoll)
+		go l.door.rang()
+		began := time.Now()
+		l.door.Pass(admission.Claim{Priority: object.Normal, Caller: modest, Cost: admission.WriteCost}, timeout)
+		if waited := time.Since(began); waited > timeout+250*time.Millisecond {
+			t.Errorf("a request with a timeout of %v waited at the door for %v", timeout, waited)
+		}
+		time.Sleep(round)
+		synctest.Wait()
+	})
+}

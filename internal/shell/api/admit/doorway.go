@@ -1,0 +1,152 @@
+package admit
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// PerPoll is the most operations of one priority that may start between two polls, and fewestPerPoll the least.
+	PerPoll       = 64
+	fewestPerPoll = 4
+	// A quota is at most halved by one long poll, and grows by a tenth after a short one.
+	deepestCut, fastestGrowth = 0.5, 1.1
+	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
+	refusalsPerPoll = 160
+	// DoorPatience is the longest that one waits at the door. It leaves time for an answer before its client sends a copy.
+	DoorPatience = admission.Patience / 2
+	// pollMemory is about how many polls their length is averaged over.
+	pollMemory = 8
+)
+
+// doorRules says how each priority fares at the door. A checkout waits for about ten polls, at several proxies. Very short
+// polls would make small batches, and so cost more for each operation.
+var doorRules = [len(object.Priorities)]struct {
+	// longestPoll is the length of a poll beyond which its quota shrinks.
+	longestPoll time.Duration
+	// patience is how long it may wait, and inRush how long once others are being refused. An answer
+	// that comes at once takes half as many packets, since it carries TCP's acknowledgement.
+	patience, inRush time.Duration
+}{
+	object.High:   {time.Hour, DoorPatience, DoorPatience},
+	object.Normal: {50 * time.Millisecond, DoorPatience, 80 * time.Millisecond},
+	object.Low:    {20 * time.Millisecond, 150 * time.Millisecond, 10 * time.Millisecond},
+}
+
+// Verdict is what becomes of a request at the door.
+type Verdict struct {
+	Refused    bool
+	RetryAfter time.Duration
+	// Unpaced is set if the request has left at its timeout, and no poll has told it anything.
+	Unpaced bool
+}
+
+// Doorway decides which requests start between two polls, which wait and which are refused. It has no clock and
+// no lock, so that the lab's timed simulator can use it too. The zero value is ready.
+//
+// Each priority has a quota for a poll, which follows how long polls take. It cannot cut to no purpose: with fewer
+// the polls come sooner, and a proxy at which anybody waits is never idle.
+//
+// Invariants:
+//   - Requests wait in a line only while its quota is used up.
+//   - Refusals are held back only while theirs is.
+type Doorway[T any] struct {
+	entrances [len(object.Priorities)]entrance[T]
+	poll      time.Duration // how long one has lately taken
+	turns     admission.Turns
+	refusals  int                   // since the last poll
+	untold    []admission.Waiter[T] // refused, but held back; the newest last
+}
+
+// entrance is the part of a Doorway for one priority.
+type entrance[T any] struct {
+	line     admission.Line[T]
+	started  int     // since the last poll
+	withheld float64 // of PerPoll
+}
+
+func (e *entrance[T]) quota() float64 { return PerPoll - e.withheld }
+
+// Enters starts a request, if there is room for it in this poll.
+func (d *Doorway[T]) Enters(priority object.Priority, now time.Duration) bool {
+	e := &d.entrances[priority]
+	if float64(e.started) >= e.quota() {
+		return false
+	}
+	e.started++
+	d.turns.Count(now)
+	return true
+}
+
+// Wait takes a request that found no room. It is told its verdict once, now or by a later call.
+// It keeps half of its timeout for the work.
+func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Duration, tell func(T, Verdict)) {
+	e, rules := &d.entrances[claim.Priority], doorRules[claim.Priority]
+	w := admission.Waiter[T]{Claim: claim, Since: now, Deadline: now + timeout/2, Request: request}
+	if gap := time.Duration(float64(d.poll) / e.quota()); e.line.TurnsAway(claim, rules.inRush, gap, now) {
+		d.untold = append(d.untold, w)
+		d.refuse(now, tell)
+	} else {
+		e.line.Add(w)
+	}
+}
+
+// WantsPoll reports whether half of some quota is used. It is whenever anybody waits.
+func (d *Doorway[T]) WantsPoll() bool {
+	for i := range d.entrances {
+		if e := &d.entrances[i]; float64(2*e.started) >= e.quota() {
+			return true
+		}
+	}
+	return 2*d.refusals >= refusalsPerPoll
+}
+
+// Polled renews the quotas, given how long ago the poll was asked for.
+func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
+	d.poll += (took - d.poll) / pollMemory
+	for i, rules := range doorRules {
+		e := &d.entrances[i]
+		change := min(max(float64(rules.longestPoll)/float64(max(took, 1)), deepestCut), fastestGrowth)
+		e.withheld = PerPoll - min(max(e.quota()*change, fewestPerPoll), PerPoll)
+		e.started = 0
+		for e.line.Len() > 0 && d.Enters(object.Priority(i), now) {
+			tell(e.line.Next().Request, Verdict{})
+		}
+		d.untold = append(d.untold, e.line.Expire(rules.patience, false, now)...)
+	}
+	d.refusals = 0
+	d.refuse(now, tell)
+}
+
+// refuse tells the newest first. Their clients will then send no copy, and those of the oldest have sent one already.
+// But all that have waited for DefaultTimeout go before, whatever the quota. That is one refusal for each connection in that time.
+func (d *Doorway[T]) refuse(now time.Duration, tell func(T, Verdict)) {
+	for ; len(d.untold) > 0; d.refusals++ {
+		w := &d.untold[0]
+		switch last := len(d.untold) - 1; {
+		case now-w.Since >= DefaultTimeout:
+			d.untold = d.untold[1:]
+		case d.refusals < refusalsPerPoll:
+			w, d.untold = &d.untold[last], d.untold[:last]
+		default:
+			return
+		}
+		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.Give(w.Priority, now)})
+		*w = admission.Waiter[T]{}
+	}
+}
+
+// Open lets in all who wait.
+func (d *Doorway[T]) Open(tell func(T, Verdict)) {
+	for i := range d.entrances {
+		for line := &d.entrances[i].line; line.Len() > 0; {
+			tell(line.Next().Request, Verdict{})
+		}
+	}
+	for _, w := range d.untold {
+		tell(w.Request, Verdict{})
+	}
+	d.untold = nil
+}

@@ -1,0 +1,82 @@
+package admit
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/halden-market/fletch/internal/shell/source"
+)
+
+// acceptsPerTurn take about half a burst.
+const acceptsPerTurn = 8
+
+// acceptor stands for a listener. It goes ahead, since nobody can have a turn before being accepted.
+var acceptor = Caller{Token: "the listener", ahead: true}
+
+// PacedListener pays for each connection before it is taken, since a client may hang up without a byte.
+// Those who come faster than that wait in the kernel. One goroutine may call Accept.
+type PacedListener struct {
+	net.Listener
+	throttle *Throttle
+	paidFor  int
+	closed   chan struct{}
+	close    func()
+}
+
+func Pace(l net.Listener, t *Throttle) *PacedListener {
+	closed := make(chan struct{})
+	return &PacedListener{Listener: l, throttle: t, paidFor: acceptsPerTurn, closed: closed, close: sync.OnceFunc(func() { close(closed) })}
+}
+
+func (l *PacedListener) Accept() (net.Conn, error) {
+	if l.paidFor == 0 {
+		if err := l.throttle.Wait(acceptor, acceptsPerTurn*connectionCost, l.closed); err != nil {
+			return nil, err
+		}
+		l.paidFor = acceptsPerTurn
+	}
+	l.paidFor--
+	return l.Listener.Accept()
+}
+
+func (l *PacedListener) Close() error {
+	l.close()
+	return l.Listener.Close()
+}
+
+// PeerPort gives those who connect to a listener a quarter of a processor, in turns by address. That is
+// apart from the clients' half, so that no flood of clients can keep proxies apart. Its connections are transport.Metered.
+func PeerPort(l net.Listener) net.Listener { return peerPort{Pace(l, &Throttle{surcharge: 1})} }
+
+type peerPort struct{ *PacedListener }
+
+func (l peerPort) Accept() (net.Conn, error) {
+	raw, err := l.PacedListener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &peerSocket{Socket: Socket{Conn: raw}}
+	c.Account = Account{throttle: l.throttle, closed: make(chan struct{}), Caller: Caller{Address: source.Of(raw)}, timed: true}
+	return c, nil
+}
+
+type peerSocket struct {
+	Socket
+	closing sync.Once
+}
+
+func (c *peerSocket) Unmetered() net.Conn { return c.Conn }
+
+func (c *peerSocket) SyscallConn() (syscall.RawConn, error) {
+	if system, ok := c.Conn.(syscall.Conn); ok {
+		return system.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
+}
+
+func (c *peerSocket) Close() error {
+	c.closing.Do(func() { close(c.closed) })
+	return c.Conn.Close()
+}

@@ -1,0 +1,276 @@
+package admit
+
+import (
+	"cmp"
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halden-market/fletch/internal/shell/source"
+)
+
+const (
+	// Connections that have shown no token may keep one place in anonymousPart when the registry is full.
+	// Every client and operator begins as one of those, so they need some room that no token can take.
+	anonymousPart = 8
+	// ordinaryShare is what two pages of a shop need: each a connection for its calls, and one for its watch.
+	// To have no more is no sign of greed.
+	ordinaryShare = 4
+	// introduction is time enough for a handshake and a first request, even among very many.
+	introduction = 2 * time.Second
+)
+
+// Registry holds the open connections within their limit. When it is full, a new connection
+// replaces one of whoever has most: of an address, if those that have shown no token are beyond their
+// part, and otherwise of a caller. If even that one has only an ordinary share, the longest wait decides.
+// A connection is never closed for another while the core has its operation.
+//
+// A connection counts for the caller of its latest request with a token, so those that a load
+// balancer uses for many callers count for none of them for long.
+//
+// Invariant: an open connection is in the queue of its class, and in the ledger for that class.
+type Registry struct {
+	Limit int
+	// strangers bounds the anonymous connections, unless it is 0. They can make TLS hold far more than others need.
+	strangers int
+	Closing   atomic.Bool
+	// Evicted and TurnedAway count the connections closed for want of room.
+	Evicted, TurnedAway atomic.Uint64
+
+	mu        sync.Mutex
+	queues    [classes]list.List  // oldest first
+	addresses Ledger[*Connection] // of the class anonymous
+	callers   Ledger[*Connection] // of the others
+	// suspects are the addresses whose latest connection ended without a token, while strangers were many.
+	// Their connections look like anybody's until they end, so only this tells a flood from a rush.
+	suspects  source.Set
+	suspected list.List // the anonymous connections that came from suspects, oldest first
+}
+
+// NewRegistry takes the most connections, and how many of them may have shown no token, or 0 if all may.
+func NewRegistry(limit, strangers int) *Registry {
+	return &Registry{Limit: limit, strangers: strangers}
+}
+
+// Class ranks an owner's connections by how readily they are given up.
+type Class uint8
+
+const (
+	Anonymous Class = iota // has shown no valid token
+	Asleep
+	Awake
+	Streaming
+	classes
+)
+
+// place is where a connection is in the registry, whose lock guards it.
+type place struct {
+	Entry
+	queued    *list.Element // nil once it is out
+	suspected *list.Element // nil unless it is in registry.suspected
+	// shown is the latest token. Only the connection's own goroutine changes it, and so may read it without the lock.
+	shown Credential
+}
+
+func (r *Registry) Admit(c *Connection) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.Closing.Load() {
+		return false
+	}
+	if crowded := r.strangers > 0 && r.addresses.Total() >= r.strangers; crowded || r.size() >= r.Limit {
+		victim := r.victim()
+		if crowded {
+			victim = r.strangerToReplace(c)
+		}
+		if victim == nil {
+			r.TurnedAway.Add(1)
+			r.suspect(c)
+			return false
+		}
+		r.drop(victim)
+		r.Evicted.Add(1)
+	}
+	r.enter(c, Owner{Name: c.Address.String()}, Anonymous)
+	if r.suspects.Has(c.Address) {
+		c.place.suspected = r.suspected.PushBack(c)
+	}
+	return true
+}
+
+func (r *Registry) victim() *Connection {
+	if r.addresses.Total() > r.Limit/anonymousPart {
+		return r.victimIn(&r.addresses, Anonymous)
+	}
+	return cmp.Or(r.victimIn(&r.callers, Asleep), r.victimIn(&r.addresses, Anonymous))
+}
+
+// strangerToReplace spares one that is new, unless its address has more than its share. In a rush of honest
+// clients each would otherwise be closed for the next, and none would get to show a token.
+// But a suspect's gives way to anybody else's, or a flood from many addresses would be spared too.
+func (r *Registry) strangerToReplace(newcomer *Connection) *Connection {
+	if oldest := r.oldestSuspected(); oldest != nil && !r.suspects.Has(newcomer.Address) {
+		return oldest
+	}
+	c := r.victimIn(&r.addresses, Anonymous)
+	own := r.addresses.shareOf(Owner{Name: newcomer.Address.String()}).size()
+	if c == nil || newcomer.opened.Sub(c.opened) < introduction && c.place.share.amount <= own+ordinaryShare {
+		return nil
+	}
+	return c
+}
+
+// victimIn chooses from a ledger, whose connections of some class are waiting.
+func (r *Registry) victimIn(l *Ledger[*Connection], waiting Class) *Connection {
+	c := l.First(&l.All, func(c *Connection) bool { return !c.Running.Load() })
+	if oldest := r.queues[waiting].Front(); oldest != nil && c != nil && c.place.share.amount <= ordinaryShare {
+		return oldest.Value.(*Connection)
+	}
+	return c
+}
+
+func (r *Registry) ledgerOf(c Class) *Ledger[*Connection] {
+	if c == Anonymous {
+		return &r.addresses
+	}
+	return &r.callers
+}
+
+func (r *Registry) enter(c *Connection, o Owner, as Class) {
+	c.place.Entry = r.ledgerOf(as).Add(c, o, as, 1)
+	c.place.queued = r.queues[as].PushBack(c)
+}
+
+func (r *Registry) leave(c *Connection) {
+	r.queues[c.place.class].Remove(c.place.queued)
+	c.place.queued = nil
+	r.unlistSuspected(c)
+	r.ledgerOf(c.place.class).Remove(&c.place.Entry)
+}
+
+// Claim counts a connection for the caller of its request. If she may have only so many, it closes her
+// oldest idle ones, which streams are not. It returns false if too few are idle.
+func (r *Registry) Claim(c *Connection, by Credential) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c.place.queued == nil {
+		return true
+	}
+	if c.place.class == Anonymous {
+		r.suspects.Remove(c.Address)
+	}
+	o, limit := by.Owner(), by.Token.Connections
+	if r.callers.shareOf(o) != c.place.share {
+		for limit > 0 && r.callers.shareOf(o).size() >= limit {
+			idle := r.callers.First(r.callers.shareOf(o), func(other *Connection) bool { return other.place.class != Streaming && other.condemnIfIdle() })
+			if idle == nil {
+				return false
+			}
+			r.drop(idle)
+		}
+		r.leave(c)
+		r.enter(c, o, Awake)
+	}
+	c.place.shown = by
+	c.Dismissed.Store(false)
+	return true
+}
+
+// Move changes the class of a connection that has been claimed.
+func (r *Registry) Move(c *Connection, to Class) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c.place.queued != nil {
+		r.queues[c.place.class].Remove(c.place.queued)
+		c.place.queued = r.queues[to].PushBack(c)
+		c.place.move(to)
+	}
+}
+
+func (r *Registry) Close(c *Connection) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drop(c)
+}
+
+// CloseIdle closes the connections that have no request under way, and returns
+// how many are left.
+func (r *Registry) CloseIdle() int {
+	return r.sweep((*Connection).condemnIfIdle)
+}
+
+func (r *Registry) CloseAll() { r.sweep(Anything) }
+
+// Dismiss ends the connections whose latest token has been revoked. A request under way gets its answer first.
+func (r *Registry) Dismiss(revoked func(Credential) bool) {
+	r.sweep(func(c *Connection) bool {
+		if c.place.class == Anonymous || !revoked(c.place.shown) {
+			return false
+		}
+		c.Dismissed.Store(true)
+		return c.condemnIfIdle()
+	})
+}
+
+func (r *Registry) sweep(chosen func(*Connection) bool) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.queues {
+		for e := r.queues[i].Front(); e != nil; {
+			c := e.Value.(*Connection)
+			e = e.Next()
+			if chosen(c) {
+				r.drop(c)
+			}
+		}
+	}
+	return r.size()
+}
+
+func (r *Registry) drop(c *Connection) {
+	if c.place.queued == nil {
+		return
+	}
+	if c.place.class == Anonymous {
+		r.suspect(c)
+	}
+	r.leave(c)
+	c.state.Store(condemned)
+	close(c.Socket.closed)
+	_ = c.Socket.Close()
+}
+
+// suspect notes a connection that ends without a token, except in quiet times, when a health check harms nobody.
+func (r *Registry) suspect(c *Connection) {
+	if r.strangers != 0 && r.addresses.Total() > r.strangers/2 {
+		r.suspects.Add(c.Address)
+	}
+}
+
+// oldestSuspected passes over those whose address has shown a token since they came.
+func (r *Registry) oldestSuspected() *Connection {
+	for r.suspected.Len() > 0 {
+		c := r.suspected.Front().Value.(*Connection)
+		if r.suspects.Has(c.Address) {
+			return c
+		}
+		r.unlistSuspected(c)
+	}
+	return nil
+}
+
+func (r *Registry) unlistSuspected(c *Connection) {
+	if c.place.suspected != nil {
+		r.suspected.Remove(c.place.suspected)
+		c.place.suspected = nil
+	}
+}
+
+func (r *Registry) Count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.size()
+}
+
+func (r *Registry) size() int { return r.addresses.Total() + r.callers.Total() }

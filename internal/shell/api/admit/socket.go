@@ -1,0 +1,96 @@
+package admit
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/halden-market/fletch/internal/shell/rawio"
+)
+
+// Socket can wait for input without a buffer, beneath TLS, and pays for its traffic.
+type Socket struct {
+	net.Conn
+	Account
+	first [1]byte
+	held  bool
+	// Swallowed counts the bytes that were read since TLS last gave any out, or ended its handshake.
+	Swallowed int
+	Secured   bool // TLS reads it
+	// Outbox is set for a stream, whose writes never wait.
+	Outbox *rawio.Outbox
+}
+
+// longestRead keeps the cost of one read within a burst of the throttle.
+const longestRead = 64 << 10
+
+// mostSwallowed is the longest record of TLS, and a few short ones. Left alone, TLS would collect
+// 256 KiB of a handshake message for anybody, at any time, and keep the buffer.
+const mostSwallowed = 20 << 10
+
+var errSwallowed = errors.New("too much has come that is no request")
+
+func (s *Socket) Await() error {
+	n, err := s.Conn.Read(s.first[:])
+	s.held = n == 1
+	return err
+}
+
+func (s *Socket) Read(p []byte) (int, error) {
+	if s.Secured {
+		if s.Swallowed >= mostSwallowed {
+			return 0, errSwallowed
+		}
+		p = p[:min(len(p), mostSwallowed-s.Swallowed)]
+	}
+	if s.held && len(p) > 0 {
+		p[0], s.held = s.first[0], false
+		s.Swallowed++
+		return 1, nil
+	}
+	s.Rest()
+	n, err := s.Conn.Read(p[:min(len(p), longestRead)])
+	s.Swallowed += n
+	if err != nil {
+		return n, err
+	}
+	s.steps, s.estimated = 0, 0
+	return n, s.Spend(SyscallCost + time.Duration(n)*byteInCost)
+}
+
+// Write never waits for the throttle, since the answer has been made already.
+func (s *Socket) Write(p []byte) (int, error) {
+	s.Credit -= SyscallCost + time.Duration(len(p))*byteOutCost
+	if s.Outbox != nil {
+		return s.Outbox.Write(p)
+	}
+	s.Rest()
+	defer s.work()
+	return s.Conn.Write(p)
+}
+
+// PayForHandshakes makes a handshake wait for the throttle and the door just before its
+// cryptography. If it paid sooner, a client could pay for many over time and then
+// complete them all at once.
+func PayForHandshakes(config *tls.Config, d *Door, timeout time.Duration) {
+	next := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		s := hello.Conn.(*Socket)
+		if err := s.Spend(HandshakeCost - SyscallCost); err != nil {
+			return nil, err
+		}
+		s.Rest()
+		if v, _ := d.Pass(handshakeClaim, timeout); v.Refused {
+			return nil, errors.New(DoorFull)
+		}
+		// It gave up its turn at the door, and the cryptography must not run beside that of others.
+		if err := s.Spend(SyscallCost); err != nil {
+			return nil, err
+		}
+		if next == nil {
+			return nil, nil
+		}
+		return next(hello)
+	}
+}

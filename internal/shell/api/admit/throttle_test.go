@@ -1,0 +1,154 @@
+package admit
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost = 100 * time.Microsecond
+		th, closed := &Throttle{}, make(chan struct{})
+		var all sync.WaitGroup
+		stop := sync.OnceFunc(func() { close(closed); all.Wait(); time.Sleep(time.Second) })
+		defer stop()
+		flood := func(token string, connections int) *atomic.Int64 {
+			done := new(atomic.Int64)
+			for range connections {
+				all.Go(func() {
+					for th.Wait(Caller{Token: token}, cost, closed) == nil {
+						done.Add(int64(cost))
+					}
+				})
+			}
+			return done
+		}
+		many, few := flood("many", 1000), flood("few", 20)
+		time.Sleep(time.Second)
+		for _, done := range []*atomic.Int64{many, few} {
+			if got := time.Duration(done.Load()); (got - time.Second/4).Abs() > Burst {
+				t.Fatalf("in a second, one of two callers got %v", got)
+			}
+		}
+		began := time.Now()
+		must(t, th.Wait(Caller{Token: "newcomer"}, cost, nil))
+		if wait := time.Since(began); wait > Burst {
+			t.Errorf("a newcomer waited %v", wait)
+		}
+		stop()
+		th.mu.Lock()
+		defer th.mu.Unlock()
+		if len(th.queues) > 0 || th.turns.Len() > 0 {
+			t.Error("closed connections are still in the queue")
+		}
+	})
+}
+
+func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
+	server, client := selfSigned()
+	PayForHandshakes(server, &Door{closed: true}, DefaultTimeout)
+	for credit, want := range map[time.Duration]error{HandshakeCost / 2: net.ErrClosed, 2 * HandshakeCost: nil} {
+		near, far := net.Pipe()
+		go func() { _ = tls.Client(far, client).Handshake(); _ = far.Close() }()
+		choked := &Throttle{busyUntil: time.Now().Add(time.Hour)}
+		s := &Socket{Conn: near, Account: Account{throttle: choked, closed: make(chan struct{}), Credit: credit}}
+		close(s.closed)
+		if err := tls.Server(s, server).Handshake(); !errors.Is(err, want) {
+			t.Errorf("with a credit of %v: %v, want %v", credit, err, want)
+		}
+		_ = near.Close()
+	}
+}
+
+func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, _ := net.Pipe()
+		th := &Throttle{busyUntil: time.Now().Add(time.Minute)}
+		c := &Connection{Socket: Socket{Conn: near, Account: Account{throttle: th}}}
+		u := &Uploads{free: 100, slow: time.Second, held: map[string]int64{}}
+		u.Grow(u.Begin("a", c), 50)
+		must(t, c.Socket.Spend(SyscallCost))
+		later := u.Begin("a", &Connection{})
+		if u.Grow(later, 50) {
+			t.Error("an upload was cut off for the throttle's delay")
+		}
+		time.Sleep(time.Second)
+		if !u.Grow(later, 50) {
+			t.Error("an upload was not cut off for its own")
+		}
+	})
+}
+
+func TestATurnCoversTheStepsOfOneRequestAndNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, crowd = Burst / Slowdown, 100
+		th, closed := &Throttle{}, make(chan struct{})
+		var all sync.WaitGroup
+		defer func() { close(closed); all.Wait(); time.Sleep(time.Second) }()
+		near, far := net.Pipe()
+		all.Go(func() { _, _ = far.Write([]byte("ab")) })
+		s := &Socket{Conn: near, Account: Account{throttle: th}}
+		// waits reports whether something waits behind a crowd of newcomers that has come just before it.
+		waits := func(do func()) bool {
+			for range crowd {
+				all.Go(func() { _ = th.Wait(Caller{Token: rand.Text()}, cost, closed) })
+			}
+			synctest.Wait()
+			began := time.Now()
+			do()
+			return time.Since(began) > crowd/2*Burst
+		}
+		read, step := func() { _, _ = s.Read(make([]byte, 1)) }, func() { must(t, s.Spend(cost)) }
+		waits(read)
+		if waits(step) || !waits(read) {
+			t.Fatal("a turn should cover the step after a read, and not the next read")
+		}
+		for i := range stepsPerTurn + 1 {
+			if waits(step) != (i == stepsPerTurn) {
+				t.Fatalf("a turn has %d further steps, but step %d says otherwise", stepsPerTurn, i)
+			}
+		}
+	})
+}
+
+func TestALateTimerIsMadeUpForByOneBurstAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiters, perBurst = 100, 10
+		th := &Throttle{busyUntil: time.Now().Add(-time.Minute)}
+		for range waiters {
+			th.add(Caller{}, &waiter{cost: Burst / Slowdown / perBurst, ready: make(chan struct{})})
+		}
+		th.release()
+		th.mu.Lock()
+		released := waiters - th.first().queue.waiters.Len()
+		th.mu.Unlock()
+		if released != 2*perBurst {
+			t.Errorf("%d were let through, where a burst is %d", released, perBurst)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func selfSigned() (server, client *tls.Config) {
+	s := httptest.NewTLSServer(nil)
+	defer s.Close()
+	client = s.Client().Transport.(*http.Transport).TLSClientConfig
+	client.ServerName = "127.0.0.1"
+	return s.TLS, client
+}

@@ -1,0 +1,76 @@
+package operations
+
+import (
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
+)
+
+// MaxPage is the most keys in a page of a listing, and the default.
+const MaxPage = 1000
+
+func (s *Runner) List(x *Request, query node.Query) (node.Page, *problem.Problem) {
+	if !x.Covers(query.Prefix) {
+		return node.Page{}, problem.Forbidden.Because("the token may list only within %q", x.Token.Prefixes)
+	}
+	began, slots := time.Now(), s.listings.of(x.Token.Name)
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+	case <-time.After(x.Timeout / 2):
+		return node.Page{}, problem.Overloaded.Because("a token gets %d pages at a time from a proxy, and too many are waiting", PagesAtOnce)
+	}
+	page := s.backend.List(query, x.Left(began))
+	return page, problem.FromRequest(page.Status, "", page.RetryAtOnce)
+}
+
+// IsPrefix reports whether some key starts with s.
+func IsPrefix(s string) bool {
+	_, whole := object.ParseKey(s)
+	_, continued := object.ParseKey(s + "a")
+	return whole == nil || continued == nil
+}
+
+func AppendPage(b []byte, page *node.Page, withValues bool) []byte {
+	b = append(b, `{"keys":[`...)
+	for i, key := range page.Keys {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = strconv.AppendQuote(b, string(key)) // no key needs an escape
+	}
+	if withValues {
+		b = append(b, `],"objects":[`...)
+		for i, value := range page.Values {
+			if i > 0 {
+				b = append(b, ',')
+			}
+			b = append(AppendValue(AppendKey(b, page.Keys[i]), value), '}')
+		}
+	}
+	b = strconv.AppendQuote(append(b, `],"next":`...), string(page.Next))
+	return append(b, '}')
+}
+
+// PagesAtOnce is how many pages one token may have under way. Each is up to a thousand
+// reads, which would otherwise fill the queues that other clients' operations need.
+const PagesAtOnce = 2
+
+// listings has a semaphore for each token that has listed.
+type listings struct {
+	mu    sync.Mutex
+	slots map[string]chan struct{}
+}
+
+func (l *listings) of(token string) chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.slots[token] == nil {
+		l.slots[token] = make(chan struct{}, PagesAtOnce)
+	}
+	return l.slots[token]
+}
