@@ -36,7 +36,13 @@ A watch has no request to date, so its proxy's clock stands in. Our first guess 
 So states that are passed on carry their sender's time and atlas. A watch whose own proxy was frozen is [bug 161](bug-161-late-stale-after-a-freeze.md).
 
 ## What it costs
-- A dated operation waits for nothing more. Its answer has 9 bytes more between proxies and its request up to 9, and it has a header of 28 bytes each way.
+- A dated operation waits for nothing more. It has a header of 28 bytes each way, and a few bytes more between proxies. This is the second phase of `peak` in the simulator, on 10 regions of 4 at a tenth of its scale, in one run each:
+
+  | | Before | After |
+  |---|---|---|
+  | regional checkout, p50 and p99 | 46.97 and 143.3 ms | 46.98 and 143.4 ms |
+  | remote checkout, p50 and p99 | 179.4 and 308.3 ms | 179.9 and 308.3 ms |
+  | bytes between regions, for each operation | 1,028 | 1,033 |
 - An undated one waits as above, and causes up to four heartbeats, shared by all that come within 4 ms. That is curl, the first release's clients, and each client's first request.
 - While a voter of its shelf is missing, an origin with undated clients pings every proxy: at most four times a second among 400.
 - With neither a whole shelf nor most proxies, an undated request is not served, though a permit from the atlas's leader might allow it.

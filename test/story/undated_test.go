@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -30,6 +31,23 @@ func TestOnlyARequestWithoutADateWaitsForAProof(t *testing.T) {
 			t.Errorf("without a proof, a write gets %s", story.Describe(a.Outcome))
 		}
 	})
+}
+
+// The client should not wait out its timeout at a proxy that refuses all later requests.
+func TestAWaitForAProofEndsSoonAtAProxyThatIsOutOfTouch(t *testing.T) {
+	for name, size := range map[string]int{"alone": 1, "with its shelf's quorum": 3} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				origin := s.Machine("osaka-2")
+				s.Isolate(votersOf(s, s.Shelf(origin.Name))[:size]...)
+				failed := false
+				origin.Prove(sim.Timeout, func(proved atlas.Version) { failed = proved == 0 })
+				if !s.Until(3*time.Second, func() bool { return failed }) {
+					t.Error("it has not given up")
+				}
+			})
+		})
+	}
 }
 
 // Either proof will do, and neither needs the atlas's leader.

@@ -118,7 +118,11 @@ func (p *prover) advance() {
 	}
 }
 
-func (p *prover) tick() { p.end(false, func(w proofWait) bool { return w.deadline <= p.env.Now }) }
+// tick ends the waits whose time is up. At a proxy that is out of touch they end early, so that clients go elsewhere.
+func (p *prover) tick(outOfTouch bool) {
+	now := p.env.Now
+	p.end(false, func(w proofWait) bool { return w.deadline <= now || outOfTouch && now-w.arrived >= cutOffAfter })
+}
 
 func (p *prover) end(proved bool, due func(proofWait) bool) {
 	var ended []proofWait
