@@ -249,7 +249,7 @@ rotation:
 # The commit of the last release. Any commit's source and program are unpacked and built from the history, in a folder that searches skip.
 LAST_RELEASE ?= 1261a67a
 OLD := bin/.old/$(LAST_RELEASE)
-.PHONY: old-clients keep next-release
+.PHONY: old-clients keep next-release next-upgrade next-slips
 
 bin/.old/%/fletch:
 	rm -rf $(@D) && mkdir -p $(@D)
@@ -274,8 +274,11 @@ keep: $(OLD)/fletch
 	go test -C test -count 1 ./e2e -run '^TestKeepTheData' -keep $(abspath $<) -keep-port $(PORT) $(KEEP_FLAGS)
 
 # Makes up the release after this one by the recipe in CONTRIBUTING.md, upgrades to it, and checks that slips in that recipe are noticed.
-next-release:
-	go test -C test -count 1 -timeout 30m -v ./e2e -run '^TestUpgrade(ToTheNext|InTheSim|ByTheRecipe)' -next-release
+next-release: next-upgrade next-slips
+next-upgrade:
+	go test -C test -count 1 -timeout 30m -v ./e2e -run '^TestUpgradeToTheNext' -next-release
+next-slips:
+	go test -C test -count 1 -timeout 30m -v ./e2e -run '^TestUpgrade(InTheSim|ByTheRecipe)' -next-release
 
 # Breaks each rule of the design in turn, and demands that a test notices. See test/mutation/README.md.
 mutation:

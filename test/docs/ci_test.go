@@ -19,10 +19,18 @@ import (
 var byHand = strings.Fields("bin/audit bugs bundle clean compare coverage dev figures generate golden keep rules")
 
 // umbrellas are the targets that CI runs in parts, or from the recipe of another. TestCIRunsEveryTest shows that the parts are complete.
-var umbrellas = strings.Fields("quiet race race-modules release sim slow test-. test-all test-test")
+var umbrellas = strings.Fields("next-release quiet race race-modules release sim slow test-. test-all test-test")
 
 func stages(t *testing.T, script string) []string {
 	return strings.Fields(output(t, "bash", script, "--list"))
+}
+
+func makeRules(t *testing.T) string {
+	return output(t, "make", "--dry-run", "--print-data-base", "clean")
+}
+
+func prerequisites(rules, target string) []string {
+	return strings.Fields(strings.Join(finds(`(?m)^`+regexp.QuoteMeta(target)+`: ([^=\n]*)$`, rules), " "))
 }
 
 func TestTheGateRunsTheTestCommandOfTheREADME(t *testing.T) {
@@ -32,11 +40,8 @@ func TestTheGateRunsTheTestCommandOfTheREADME(t *testing.T) {
 }
 
 func TestCIRunsEveryTargetThatChecksSomething(t *testing.T) {
-	rules := output(t, "make", "--dry-run", "--print-data-base", "clean")
-	prerequisites := func(target string) []string {
-		return strings.Fields(strings.Join(finds(`(?m)^`+regexp.QuoteMeta(target)+`: ([^=\n]*)$`, rules), " "))
-	}
-	targets := slices.Concat(prerequisites(".PHONY"), finds(`(?m)^([a-z][\w-]*):(?: [^=\n]*)?$`, rules))
+	rules := makeRules(t)
+	targets := slices.Concat(prerequisites(rules, ".PHONY"), finds(`(?m)^([a-z][\w-]*):(?: [^=\n]*)?$`, rules))
 	run := slices.Concat(stages(t, ".ci/run"), stages(t, ".ci/deep"))
 	for _, name := range slices.Concat(run, byHand, umbrellas) {
 		if !slices.Contains(targets, name) {
@@ -44,7 +49,7 @@ func TestCIRunsEveryTargetThatChecksSomething(t *testing.T) {
 		}
 	}
 	for i := 0; i < len(run); i++ {
-		run = append(run, prerequisites(run[i])...)
+		run = append(run, prerequisites(rules, run[i])...)
 	}
 	for _, target := range slices.Compact(slices.Sorted(slices.Values(targets))) {
 		if !slices.Contains(slices.Concat(run, byHand, umbrellas), target) {
@@ -54,9 +59,9 @@ func TestCIRunsEveryTargetThatChecksSomething(t *testing.T) {
 }
 
 // Every test runs in the gate, without -short and whatever its build tags. The exception is a test that skips itself
-// with the words "`make TARGET` runs this". That target must choose it, and may be in .ci/deep.
+// with the words "`make TARGET` runs this". That target, or one of its parts, must choose it, and may be in .ci/deep.
 func TestCIRunsEveryTest(t *testing.T) {
-	gate, runs := stages(t, ".ci/run"), map[string][]goTest{}
+	rules, gate, runs := makeRules(t), stages(t, ".ci/run"), map[string][]goTest{}
 	for _, stage := range slices.Concat(gate, stages(t, ".ci/deep"), byHand) {
 		for _, command := range goTests(t, stage) {
 			runs[stage] = append(runs[stage], parseGoTest(command))
@@ -65,7 +70,7 @@ func TestCIRunsEveryTest(t *testing.T) {
 	for _, test := range allTests(t) {
 		candidates := gate
 		if test.leftTo != "" {
-			candidates = []string{test.leftTo}
+			candidates = append(prerequisites(rules, test.leftTo), test.leftTo)
 		}
 		if !slices.ContainsFunc(candidates, func(stage string) bool { return slices.ContainsFunc(runs[stage], test.isChosenBy) }) {
 			t.Errorf("%s in %s is run by none of the stages %v", test.name, test.file, candidates)
