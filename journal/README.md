@@ -145,6 +145,8 @@ These three were written after the fact.
 | [series](series.md) | many runs on rented machines, each checked while the next one plays |
 | [drawn-workloads](drawn-workloads.md) | random workloads, and a rule for having recovered |
 | [releases](releases.md) | how packages are built, and which runs the README quotes |
+| [the-gate](the-gate.md) | where CI's time goes, and how it fits into 25 minutes |
+| [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
 | [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
