@@ -10,6 +10,10 @@ An expected failure showed it on every run. We had a proof that nothing could be
 - *Chosen: the cluster's time from the client's last answer, plus what has passed since.* It counts from when that request was sent, so it errs late, which only costs time.
   Only a shelf's answer teaches it, since a thawed proxy puts its old time on refusals.
 
+A tester on real processes showed that this was not enough. A proxy that was frozen alone for 20 s passed on a right answer with its own time, 15 to 20 s behind, and the client dated its next requests by that.
+So the answer now carries its shelf's time. And no time is told that would put a client back by over 2 s, since a whole shelf may lag after a freeze that nobody recovered.
+We did not make the clients' reckoning only rise: one wrong time would then stay for good, and date their IDs too.
+
 The origin takes the later of that date and its own time. Either clock may be the one that ran.
 
 ## What the date is held against
@@ -45,5 +49,6 @@ So states that are passed on carry their sender's time and atlas. A watch whose 
   | bytes between regions, for each operation | 1,028 | 1,033 |
 - An undated one waits as above, and causes up to four heartbeats, shared by all that come within 4 ms. That is curl, the first release's clients, and each client's first request.
 - While a voter of its shelf is missing, an origin with undated clients pings every proxy: at most four times a second among 400.
-- With neither a whole shelf nor most proxies, an undated request is not served, though a permit from the atlas's leader might allow it.
+- With neither a whole shelf nor most proxies, an undated request is not served, and so a new client never learns the time. A tester met that with half of the proxies down. Since [bug 289](bug-289-two-clusters-outlast-the-cut.md) such a side serves nobody.
+  What is left is a proxy that reaches the atlas's leader, but neither most proxies nor all voters of its shelf.
 - None of this holds before cluster version 2.

@@ -1,10 +1,12 @@
 package story_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -50,6 +52,23 @@ func TestAWaitForAProofEndsSoonAtAProxyThatIsOutOfTouch(t *testing.T) {
 	}
 }
 
+// The client would date its later requests by that time.
+func TestAThawedOriginTellsNoOldTime(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, origin := s.Create("osaka-2"), s.Machine("frankfurt-2")
+		s.Expect(origin.Name, key, "0")
+		thaw := origin.FreezeAllClocks()
+		// It hears of no group's time afterwards.
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.To == origin })
+		s.Advance(20 * time.Second)
+		thaw()
+		sent := s.Wall()
+		if a := s.Succeeded(s.Get(origin.Name, key)); a.Wall < sent-1000 || a.Wall > s.Wall()+1000 {
+			t.Errorf("the answer's time is off by %d ms", a.Wall-sent)
+		}
+	})
+}
+
 // Either proof will do, and neither needs the atlas's leader.
 func TestARequestWithoutADateIsServedWhileVotersAreMissing(t *testing.T) {
 	for name, missing := range map[string]func(*story.Stage, *sim.Machine) *sim.Machine{
@@ -73,5 +92,23 @@ func TestARequestWithoutADateIsServedWhileVotersAreMissing(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The first release serves then, and an upgrade must not take that away before the cluster version has risen.
+func TestAtTheFirstClusterVersionHalfOfTheProxiesNeedNoProof(t *testing.T) {
+	t.Parallel()
+	s := story.SizedAt(t, 1, 4, 2)
+	key, origin := s.Create("osaka-1"), s.Machine("osaka-1")
+	for _, m := range slices.Concat(s.In("tokyo"), s.In("frankfurt")) {
+		m.Kill()
+	}
+	s.Advance(15 * time.Second)
+	origin.Undated = true
+	var proved atlas.Version
+	origin.Prove(sim.Timeout, func(version atlas.Version) { proved = version })
+	s.Expect(origin.Name, key, "0")
+	if proved == 0 {
+		t.Error("no watch or listing could begin")
 	}
 }

@@ -50,4 +50,3 @@ func (w *Whole) MergeSalvaged(parts []Reader, yield func(*Entry) error, lost fun
 	}
 	return err
 }
-

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "ae4bd2800d2cd7d2"
+const goldenDigest = "59ffd945cdcaa3a8"

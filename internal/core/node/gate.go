@@ -92,6 +92,15 @@ func (g *gate) hold(r clientAttempt, a *wire.Answer, done func(*wire.Answer)) {
 	})
 }
 
+// timeFor is the time that a client may learn from an answer, or 0. This proxy's own may lag after a freeze,
+// and the client's later dates would then be too early. A shelf's is that of most of its voters.
+func (g *gate) timeFor(a *wire.Answer) object.Millis {
+	if a.Wall == 0 && g.env.View.GuardsFreezes() {
+		return 0
+	}
+	return max(a.Wall, g.clocks.wall())
+}
+
 // covers reports whether a request was surely sent before a permit's end.
 func (g *gate) covers(sent, permitted object.Millis) bool {
 	return sent != 0 && sent+datingSlack < permitted || !g.env.View.GuardsFreezes()

@@ -32,12 +32,22 @@ func (x *exchange) parseSent() *problem.Problem {
 	return nil
 }
 
-// tellTime gives a service the cluster's time at which its request came, from which it reckons Fletch-Sent. A user has been told already.
+// setBack is how far an answer may put a client's reckoning back. That errs late by the time that a request travels.
+const setBack = 2000
+
+// tellTime gives a shelf's answer the cluster's time at which its request came, from which the client reckons Fletch-Sent.
+// It tells none that is well behind the client's, since the shelf's clocks may have stood still while the client's ran.
+// If it is the client that errs, that costs it proofs until its reckoning expires.
 func (x *exchange) tellTime(answer *node.Answer) {
-	if x.Identity == nil && answer.Outcome.Status.Ran() && answer.Wall != 0 {
-		came := int64(answer.Wall) - time.Since(x.Time()).Milliseconds()
-		x.Response.Header.SetBytesV("Fletch-Time", strconv.AppendInt(x.scratch.out[:0], came, 10))
+	if !answer.Outcome.Status.Ran() {
+		return
 	}
+	came := int64(answer.Wall) - time.Since(x.Time()).Milliseconds()
+	if answer.Wall == 0 || came+setBack < int64(x.Attempt.Sent) {
+		x.Response.Header.Del("Fletch-Time") // a user has been told this proxy's own
+		return
+	}
+	x.Response.Header.SetBytesV("Fletch-Time", strconv.AppendInt(x.scratch.out[:0], came, 10))
 }
 
 // diagnosisPatience is how long a request for the status or the metrics waits for a proof.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -39,6 +40,10 @@ func TestAServiceIsToldTheTimeOnlyWithAShelfsAnswer(t *testing.T) {
 		if told < before-2 || told > time.Now().UnixMilli() {
 			t.Errorf("%s at %d is told %d", line, before, told)
 		}
+	}
+	ahead := fmt.Sprint("Fletch-Sent: ", time.Now().Add(20*time.Second).UnixMilli())
+	if told := h.send("GET /v1/objects/a", "", ahead).Header.Get("Fletch-Time"); told != "" {
+		t.Errorf("a client whose clock has run for 20 s longer is put back to %s", told)
 	}
 	h.fake.play(script{fail: object.Unavailable})
 	if told := h.send("GET /v1/objects/a", "").Header.Get("Fletch-Time"); told != "" {
