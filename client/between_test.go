@@ -135,6 +135,41 @@ func TestAttemptsAreDatedFromTheLastOperationThatSucceeded(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOperationsSuccessGivesAClientADate(t *testing.T) {
+	undated := func(status int) step {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if sent := r.Header.Get("Fletch-Sent"); sent != "" {
+				t.Errorf("it sent %s", sent)
+			}
+			say(status, `{"version":7}`, "Fletch-Time", fmt.Sprint(time.Now().UnixMilli()))(w, r)
+		}
+	}
+	f := newFleet(t, time.Hour, []step{undated(200), undated(503), undated(200)})
+	_, first := f.Caller(t.Context())
+	_, second := f.Put(t.Context(), "k", 1)
+	if err := errors.Join(first, second); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASuccessThroughAThawedProxyDoesNotSetTheDateBack(t *testing.T) {
+	told := time.Now().UnixMilli()
+	var date int64
+	behind := func(w http.ResponseWriter, r *http.Request) {
+		date, _ = strconv.ParseInt(r.Header.Get("Fletch-Sent"), 10, 64)
+		say(200, `{"version":7}`, "Fletch-Time", fmt.Sprint(told-5000))(w, r)
+	}
+	f := newFleet(t, time.Hour, []step{say(200, `{"version":7}`, "Fletch-Time", fmt.Sprint(told)), behind})
+	for range 4 {
+		if _, err := f.Get(t.Context(), "k"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if date < told {
+		t.Errorf("told %d, and then an older time, it sent %d", told, date)
+	}
+}
+
 func TestIDsHaveTheEpochAndOnlyAFreshOwnOneIsRenewed(t *testing.T) {
 	const epoch = "18446744073709551615"
 	oldEpoch := say(410, `{"outcome":"unknown","code":"old_epoch"}`, "Fletch-Epoch", epoch)

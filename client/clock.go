@@ -3,6 +3,7 @@ package client
 import (
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -34,28 +35,53 @@ func (c *Client) send(req *http.Request) (*http.Response, error) {
 
 // reckoning dates each attempt in Fletch-Sent, by which a proxy that was frozen can tell that its clock is behind. It counts
 // from the time in the last operation's success, and from when that was sent, so that it errs late. That only costs time.
-type reckoning struct{ last atomic.Pointer[toldTime] }
+//
+// That answer may itself have come through a thawed proxy. So a date is never before the floor: the latest time
+// that was told, counted from when it was heard. No slow answer can raise that.
+type reckoning struct {
+	mu          sync.Mutex
+	last, floor toldTime
+}
 
 type toldTime struct {
 	millis int64
-	sent   time.Time
+	at     time.Time
 }
 
-// reckonFor is how long a told time is counted from. An attempt without a date waits for fresh proof.
-const reckonFor = 10 * time.Minute
+const (
+	// reckonFor is how long a told time is counted from. An attempt without a date waits for fresh proof.
+	reckonFor = 10 * time.Minute
+	// floorSlack lets an answer that is only a little behind the floor replace it, so that the floor stays fresh.
+	floorSlack = 250 * time.Millisecond
+)
+
+// now is 0 once the time is too old to count from.
+func (t toldTime) now() int64 {
+	if elapsed := sinceByBothClocks(t.at); elapsed < reckonFor {
+		return t.millis + elapsed.Milliseconds() + 1
+	}
+	return 0
+}
 
 // learn takes only an operation's success, since a proxy that has thawed puts an old time on other answers.
 func (r *reckoning) learn(resp *http.Response, sent time.Time) {
-	if told, err := strconv.ParseInt(resp.Header.Get("Fletch-Time"), 10, 64); err == nil && told > 0 {
-		r.last.Store(&toldTime{told, sent})
+	told, err := strconv.ParseInt(resp.Header.Get("Fletch-Time"), 10, 64)
+	if err != nil || told <= 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.last = toldTime{told, sent}
+	if told+floorSlack.Milliseconds() >= r.floor.now() {
+		r.floor = toldTime{told, time.Now()}
 	}
 }
 
 func (r *reckoning) date(req *http.Request) {
-	if last := r.last.Load(); last != nil {
-		if elapsed := sinceByBothClocks(last.sent); elapsed < reckonFor {
-			req.Header.Set("Fletch-Sent", strconv.FormatInt(last.millis+elapsed.Milliseconds()+1, 10))
-		}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if date := r.last.now(); date != 0 {
+		req.Header.Set("Fletch-Sent", strconv.FormatInt(max(date, r.floor.now()), 10))
 	}
 }
 

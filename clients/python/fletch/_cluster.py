@@ -7,6 +7,7 @@ import uuid
 from . import _clock
 
 RECKON_FOR = 600.0  # how long a told time is counted from. An attempt without a date waits for fresh proof
+FLOOR_SLACK_MS = 250  # an answer that is only so far behind the floor replaces it, so that the floor stays fresh
 
 
 def new_id() -> str:
@@ -29,6 +30,11 @@ class Moment:
         return max(time.time() - self._wall, time.monotonic() - self._monotonic)
 
 
+def _reckon(told: tuple[int, Moment] | None) -> int:
+    """The time now in milliseconds, or 0 if there is none to count from."""
+    return told[0] + math.ceil(elapsed * 1000) if told and (elapsed := told[1].elapsed) < RECKON_FOR else 0
+
+
 class Cluster:
     """What a client has heard from its cluster, through any proxy. It has no lock, and so outlasts a fork."""
 
@@ -36,6 +42,8 @@ class Cluster:
         self._epoch = "0"  # the last that was heard, and not the highest, since a cluster may be replaced by one with a lower
         # The time in the last operation's success, and when that was sent. Counting from then errs late, which only costs time.
         self._told: tuple[int, Moment] | None = None
+        # That answer may have come through a thawed proxy. So no date is before this: the latest time that was told, and when it was heard.
+        self._floor: tuple[int, Moment] | None = None
 
     def new_id(self) -> str:
         return new_id() if self._epoch == "0" else f"{new_id()}.{self._epoch}"
@@ -47,8 +55,8 @@ class Cluster:
 
         Only an operation's success tells the time for that, since such a proxy puts an old time on other answers.
         """
-        if (told := self._told) and (elapsed := told[1].elapsed) < RECKON_FOR:
-            headers = {**headers, "Fletch-Sent": str(told[0] + math.ceil(elapsed * 1000))}
+        if date := _reckon(self._told):
+            headers = {**headers, "Fletch-Sent": str(max(date, _reckon(self._floor)))}
         sent, sent_ms = Moment(), _clock.device_ms()
         connection.request(method, path, body, headers)
         response = connection.getresponse()
@@ -56,4 +64,6 @@ class Cluster:
         self._epoch = response.getheader("Fletch-Epoch") or self._epoch
         if operation and response.status == 200 and (time_ms := response.getheader("Fletch-Time", "")).isdecimal():
             self._told = int(time_ms), sent
+            if int(time_ms) + FLOOR_SLACK_MS >= _reckon(self._floor):
+                self._floor = int(time_ms), Moment()
         return response

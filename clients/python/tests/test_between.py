@@ -61,6 +61,15 @@ class Between(Case):
         self.assertIsNone(first)
         self.assertTrue(told <= int(later[0]) <= int(later[1]) < int(later[2]), (told, later))
 
+    @mock.patch("fletch._clock.cluster", Clock())
+    def test_a_success_through_a_thawed_proxy_does_not_set_the_date_back(self):
+        told = int(time.time() * 1000)
+        proxy = self.proxy(*(answer(200, {"key": "k", "version": 7}, Fletch_Time=ms) for ms in (told, told - 5000)))
+        client = self.client(proxy)
+        for _ in range(4):
+            client.get("k")
+        self.assertGreaterEqual(int(proxy.requests[3][1]["Fletch-Sent"]), told)
+
     def test_ids_have_the_epoch_and_only_a_fresh_one_of_the_clients_own_is_renewed(self):
         epoch = "18446744073709551615"
         old_epoch = answer(410, {"outcome": "unknown", "code": "old_epoch"}, Fletch_Epoch=epoch)

@@ -5,6 +5,8 @@ export const inBrowser = "document" in globalThis || !(globalThis as { process?:
 
 /** How long a told time is counted from. An attempt without a date waits for fresh proof. */
 const reckonForMs = 600_000;
+/** An answer that is only so far behind the floor replaces it, so that the floor stays fresh. */
+const floorSlackMs = 250;
 
 /** A moment on both clocks, since the monotonic one may stop while the device sleeps, and the other may be set back. */
 export class Moment {
@@ -16,12 +18,25 @@ export class Moment {
   }
 }
 
+interface ToldTime {
+  ms: number;
+  at: Moment;
+}
+
+/** The time now, or 0 if there is none to count from. */
+function reckon(told?: ToldTime): number {
+  const elapsedMs = told?.at.elapsedMs ?? Infinity;
+  return told && elapsedMs < reckonForMs ? Math.ceil(told.ms + elapsedMs) : 0;
+}
+
 /** What a client has heard from its cluster, through any proxy. */
 export class Cluster {
   /** The last that was heard, and not the highest, since a cluster may be replaced by one with a lower. It may not fit in a number. */
   #epoch?: string;
   /** The time in the last operation's success, and when that was sent. Counting from then errs late, which only costs time. */
-  #told?: { ms: number; sent: Moment };
+  #told?: ToldTime;
+  /** That answer may have come through a thawed proxy. So no date is before this: the latest time that was told, and when it was heard. */
+  #floor?: ToldTime;
 
   newId(): string {
     return this.#epoch === undefined || this.#epoch === "0" ? newId() : `${newId()}.${this.#epoch}`;
@@ -35,15 +50,18 @@ export class Cluster {
     const headers = new Headers(init.headers);
     // A proxy of the first release does not allow a page these headers. None is left once an epoch is told.
     if (!inBrowser || this.#epoch !== undefined) {
-      const elapsedMs = this.#told?.sent.elapsedMs ?? Infinity;
-      if (this.#told && elapsedMs < reckonForMs) headers.set("Fletch-Sent", String(Math.ceil(this.#told.ms + elapsedMs)));
+      const date = reckon(this.#told);
+      if (date) headers.set("Fletch-Sent", String(Math.max(date, reckon(this.#floor))));
       if (about.target) headers.set("Fletch-Target", about.target);
     }
     const sent = new Moment();
     const response = await fetchAndSetClock(url, { ...init, headers });
     this.#epoch = response.headers.get("Fletch-Epoch") ?? this.#epoch;
     const ms = Number(response.headers.get("Fletch-Time"));
-    if (about.operation && response.status === 200 && Number.isSafeInteger(ms) && ms > 0) this.#told = { ms, sent };
+    if (about.operation && response.status === 200 && Number.isSafeInteger(ms) && ms > 0) {
+      this.#told = { ms, at: sent };
+      if (ms + floorSlackMs >= reckon(this.#floor)) this.#floor = { ms, at: new Moment() };
+    }
     return response;
   }
 }

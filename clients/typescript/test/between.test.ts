@@ -81,6 +81,13 @@ test("attempts are dated from the last operation that succeeded", async (t) => {
   assert.ok(Number(later[2]) > Number(later[1]), "a retry has the date of the attempt before");
 });
 
+test("a success through a thawed proxy does not set the date back", async (t) => {
+  const told = Date.now();
+  const { client, seen } = await scripted(t, [told, told - 5_000].map((ms) => [200, { version: 7 }, { "Fletch-Time": ms }]));
+  for (let i = 0; i < 4; i++) await client.get("k");
+  assert.ok(Number(seen[3]!.headers["fletch-sent"]) >= told);
+});
+
 test("IDs have the epoch, and only a fresh one of the client's own is renewed", async (t) => {
   const epoch = "18446744073709551615";
   const answers: Answer[] = [[410, { outcome: "unknown", code: "old_epoch" }, { "Fletch-Epoch": epoch }], stored];
