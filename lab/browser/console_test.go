@@ -72,6 +72,7 @@ func (s *stage) add(name, region string, shelves object.ShelfID) {
 func (s *stage) Atlas() *atlas.Atlas { return s.atlas }
 
 func (*stage) Complete() bool                               { return true }
+func (*stage) Prove(time.Duration) bool                     { return true }
 func (*stage) Freshness() node.Freshness                    { return node.CaughtUp }
 func (s *stage) Parents() map[object.ProxyID]object.ProxyID { return s.parents }
 func (s *stage) Stats() node.Stats                          { return node.Stats{Ready: true} }
