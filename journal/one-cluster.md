@@ -18,7 +18,8 @@ We had tried to mend that after the cut. No rule can, since a thief with removed
 - **Removals are refused, and not merely useless.** A minority that removed the others could otherwise never be most again, even after the cut had ended. For the same reason a proxy that leaves is removed only while the rest are most.
 - **No region may have half of the votes,** or the loss of one region would end the cluster, against P1. The largest region's proxies share one vote fewer than the others have. With two regions on the roll, each has exactly half.
 - **A recovered atlas keeps the old roll** until most of that have saved it. Otherwise a proxy that had answered the poll, and missed its result, could back both generations.
-- **Two recoveries at once,** each giving up only the other's proxy, both succeeded, since the proxies in between answered both. A proxy now answers one at a time, for 2 s.
+- **Two recoveries at once,** each giving up only the other's proxy, can both succeed, since the proxies in between answer both. They then made two atlases with one version.
+  We first had each proxy answer one recovery at a time, for 2 s. Taking that rule out broke no test, and a test that lost the first result broke the rule. So each recovery now also claims a generation above all that others have claimed, as in Paxos, and the later one wins.
 - **None of it holds at cluster version 1.** Old and new builds would count different majorities, and a cluster that was halfway upgraded could stop with no way out.
 
 ## The way out for a minority

@@ -118,8 +118,8 @@ func TestAShelfThatWasLostWithTheAtlasKeepsItsTrueVotersWhileMostProxiesAreLeft(
 	})
 }
 
-// Both operators name only a few, so the proxies in between answer both.
-func TestOfTwoRecoveriesAtOnceThatGiveEachOtherUpOneFails(t *testing.T) {
+// Both operators name only a few, so the proxies in between answer both. The first result is lost on its way to them.
+func TestTwoRecoveriesAtOnceThatGiveEachOtherUpEndInOneCluster(t *testing.T) {
 	t.Parallel()
 	s := story.Sized(t, 5, 2)
 	voters := atlasVoters(s)
@@ -131,11 +131,26 @@ func TestOfTwoRecoveriesAtOnceThatGiveEachOtherUpOneFails(t *testing.T) {
 		return l.From != l.To && slices.Contains(rivals, l.From) && slices.Contains(rivals, l.To)
 	})
 	s.Advance(10 * time.Second)
-	var results []object.Status
+	lost := story.Intercept(s, func(l story.Sent[wire.Message]) bool {
+		_, isAtlas := l.Message.(atlas.Update)
+		return isAtlas
+	})
+	var begun []atlas.Version
+	ended := 0
 	for i, m := range rivals {
-		m.RecoverAtlas(append(namesOfMachines(voters[:3]), rivals[1-i].Name), func(v node.CommandResult) { results = append(results, v.Status) })
+		m.RecoverAtlas(append(namesOfMachines(voters[:3]), rivals[1-i].Name), func(v node.CommandResult) {
+			if ended++; v.Status == object.Succeeded {
+				begun = append(begun, v.Atlas.Version)
+			}
+		})
 	}
-	if !s.Until(time.Minute, func() bool { return len(results) == 2 }) || results[0] == object.Succeeded && results[1] == object.Succeeded {
-		t.Errorf("they end with %v", results)
+	s.Await("both recoveries", func() bool { return ended == 2 })
+	if len(begun) == 0 || len(begun) == 2 && begun[0] == begun[1] {
+		t.Fatalf("they begin with the versions %v", begun)
+	}
+	lost.End()
+	s.Advance(15 * time.Second)
+	if admitting := slices.DeleteFunc(running(s), func(m *sim.Machine) bool { return !admits(m) }); len(admitting) != 6 || admits(rivals[0]) == admits(rivals[1]) {
+		t.Errorf("%v admit requests", admitting)
 	}
 }

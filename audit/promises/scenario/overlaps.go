@@ -178,11 +178,13 @@ func joinsAroundRecovery(r *Run, early bool) {
 	after, _ := via.Status()
 	r.need(len(after.Proxies) >= 4 && slices.ContainsFunc(after.Shelves, func(s rig.Shelf) bool { return s.Stranded }), "no shelf is stranded")
 	for _, was := range status.Shelves {
+		if len(c.awakeVoters(was)) >= 3 {
+			continue // it has a leader, and may get other voters
+		}
 		i := slices.IndexFunc(after.Shelves, func(s rig.Shelf) bool { return s.ID == was.ID })
 		r.need(i >= 0, "the status lacks shelf %d", was.ID)
-		if is := after.Shelves[i]; len(c.awakeVoters(was)) < 3 {
-			r.Check("OPS-4", len(rig.Without(c.Named(is.Voters...), c.Named(was.Voters...)...)) == 0, "shelf %d was stranded with the voters %v, and the status says %v", was.ID, was.Voters, is.Voters)
-		}
+		is := after.Shelves[i]
+		r.Check("OPS-4", len(rig.Without(c.Named(is.Voters...), c.Named(was.Voters...)...)) == 0, "shelf %d was stranded with the voters %v, and the status says %v", was.ID, was.Voters, is.Voters)
 		for _, survivor := range c.awakeVoters(was) {
 			r.Check("OPS-4", slices.Contains(after.Shelves[i].Voters, survivor.Name), "the status hides %s among the voters of shelf %d: %v", survivor, was.ID, after.Shelves[i].Voters)
 		}

@@ -12,9 +12,9 @@ import (
 // cluster whose atlas has no leader and cannot elect one. All proxies must have just shown
 // their copies, except for some that are stopped for good. Those may know a later version,
 // so they are removed. Agreed is the last version that the others know to be committed.
-func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID) (*atlas.Atlas, error) {
+func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID, generation uint32) (*atlas.Atlas, error) {
 	next := newest.Edit()
-	next.Version = newest.Version.NextGeneration()
+	next.Version = max(newest.Version.NextGeneration(), atlas.FirstOf(generation))
 	next.Entry = object.Mark{}
 	for i := range next.Proxies {
 		switch p := &next.Proxies[i]; {

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "59ffd945cdcaa3a8"
+const goldenDigest = "d957e1156763f3ef"
