@@ -39,6 +39,11 @@ For those it comes first, and replies from shelves that the atlas calls lost are
 A watch has no request to date, so its proxy's clock stands in. Our first guess was that checking the holder's answers would do. The simulator's checker then caught an old state that came along the tree, from a thawed proxy whose own check had gone by its own old clock.
 So states that are passed on carry their sender's time and atlas. A watch whose own proxy was frozen is [bug 161](bug-161-late-stale-after-a-freeze.md).
 
+## Messages
+We first gated only answers, and wrote the messages of a thawed shelf into the bound. A tester showed what that meant: a call got 504, and its order reached the warehouse, even with a revoked token.
+The holder could refuse a write that is dated past its permit's end. But an undated write would then wait for its proof before it ran, and not meanwhile, and a false date or a timer would still get through.
+So the message waits instead, for a proof from after its commit. Answers and messages are the only ways out of a lost shelf.
+
 ## What it costs
 - A dated operation waits for nothing more. It has a header of 28 bytes each way, and a few bytes more between proxies. This is the second phase of `peak` in the simulator, on 10 regions of 4 at a tenth of its scale, in one run each:
 
@@ -48,7 +53,8 @@ So states that are passed on carry their sender's time and atlas. A watch whose 
   | remote checkout, p50 and p99 | 179.4 and 308.3 ms | 179.9 and 308.3 ms |
   | bytes between regions, for each operation | 1,028 | 1,033 |
 - An undated one waits as above, and causes up to four heartbeats, shared by all that come within 4 ms. That is curl, the first release's clients, and each client's first request.
-- While a voter of its shelf is missing, an origin with undated clients pings every proxy: at most four times a second among 400.
+- A message leaves one such round trip later. A backlog shares one proof.
+- While a voter of its shelf is missing, a proxy with undated clients or new messages pings every proxy: at most four times a second among 400.
 - With neither a whole shelf nor most proxies, an undated request is not served, and so a new client never learns the time. A tester met that with half of the proxies down. Since [bug 289](bug-289-two-clusters-outlast-the-cut.md) such a side serves nobody.
   What is left is a proxy that reaches the atlas's leader, but neither most proxies nor all voters of its shelf.
 - None of this holds before cluster version 2.

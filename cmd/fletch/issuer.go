@@ -84,12 +84,13 @@ func newIssuerList() *cobra.Command {
 
 func newIssuerRemove() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Stop accepting an issuer's JWTs, on every proxy", Example: "  fletch issuer remove login", Args: exactly(1)}
+	ifExists := ifExistsFlag(cmd)
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		found, err := removeListed(ctx, args[0], func(i client.Issuer) string { return i.Name }, c.Issuers, c.RemoveIssuer)
 		if err != nil {
 			return err
 		}
-		if !found {
+		if !found && !*ifExists {
 			return hinted(errors.New("no issuer has that name"), "`fletch issuer list` shows the names; if you have removed it before, that is now confirmed")
 		}
 		return out.line(map[string]string{"removed": args[0]}, "%s is removed", args[0])

@@ -3,7 +3,14 @@ package main
 import (
 	"context"
 	"slices"
+
+	"github.com/spf13/cobra"
 )
+
+// ifExistsFlag is for a script that repeats a removal until it is confirmed.
+func ifExistsFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("if-exists", false, "succeed also if the name is gone already, once that is confirmed")
+}
 
 // nobody is a name that no token, issuer or endpoint can have.
 const nobody = "(none)"

@@ -89,12 +89,13 @@ all the same, but that cannot be confirmed: the command then fails, and names th
 		Example: "  fletch token revoke storefront",
 		Args:    exactly(1),
 	}
+	ifExists := ifExistsFlag(cmd)
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		found, err := removeListed(ctx, args[0], func(t client.Token) string { return t.Name }, c.Tokens, c.RevokeToken)
 		if err != nil {
 			return err
 		}
-		if !found {
+		if !found && !*ifExists {
 			return hinted(errors.New("no token has that name"), "`fletch token list` shows the names; if you have revoked it before, that is now confirmed")
 		}
 		return out.line(map[string]string{"revoked": args[0]}, "%s is revoked", args[0])

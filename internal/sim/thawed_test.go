@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
@@ -119,4 +120,37 @@ func TestAnAnswerOfALostShelfIsNotPassedOn(t *testing.T) {
 	m.put("virginia-3", "a", "4") // which takes it away from the origin
 	m.expect(origin.Name, "a", "4")
 	m.require(forged, "the story needs a read that leaves its origin")
+}
+
+// The old shelf commits the call, and its caller is told nothing. The warehouse must not be told either.
+func TestAThawedMajoritySendsNoNewMessage(t *testing.T) {
+	m := newLostShelf(t, 6)
+	endpoint := &atlas.EndpointChange{Name: "warehouse", URL: "https://warehouse.example.net", Secret: []byte("secret")}
+	m.require(m.Command("osaka-1", atlas.Command{PutEndpoint: endpoint}).Status == object.Succeeded, "there is no endpoint")
+	const source = "def ship(objects, args, ctx):\n    ctx.send(\"warehouse\", 1)\n"
+	m.require(m.Deploy("osaka-1", "orders", source).Status == object.Succeeded, "there is no module")
+	sent := 0
+	m.Endpoint = func(*Machine, followup.Delivery) (bool, followup.Result, time.Duration) {
+		sent++
+		return true, followup.Result{}, time.Millisecond
+	}
+	ship := func() *object.Operation {
+		op := m.Write(map[object.Key]string{"a": "0"})
+		op.Txn, op.Call = nil, &object.Call{Module: "orders", Function: "ship"}
+		return op
+	}
+	m.require(m.Do("osaka-1", ship()).Outcome.Status == object.Succeeded, "the first order has failed")
+	m.Advance(time.Second)
+	m.require(sent == 1, "before the freeze, %d messages are sent", sent)
+
+	late := ship() // its ID must suit the old shelf's clocks
+	m.recoverWhileStopped(m.voters[:3], m.voters[:3], (*Machine).FreezeAllClocks)
+	holder := m.Machine("osaka-1")
+	runs := holder.Core().Stats().Runs
+	m.Do(holder.Name, late)
+	m.require(holder.Core().Stats().Runs > runs, "the story needs a call that runs on the old shelf")
+	m.Advance(15 * time.Second)
+	if sent > 1 {
+		t.Error("the old shelf has sent a new message")
+	}
 }

@@ -316,7 +316,7 @@ func (c *cluster) stealAfterReturn(name string, away []*rig.Proxy, oldDisks bool
 	} else if !r.Control {
 		rig.Kill(away...)
 	}
-	c.admin("DELETE", "/v1/tokens/"+name, "")
+	r.need(r.until(patience, func() bool { return inForce(c.Awake()[0].Do("DELETE", "/v1/tokens/"+name, "")) }), "the revocation is not in force")
 	r.need(!away[0].Running() || r.until(5*time.Second, all(401)), "the token was not revoked")
 	r.sleep(time.Second)
 	rig.Kill(away...)

@@ -159,22 +159,33 @@ func fullSetup(r *Run) {
 	r.Check("AUTH-10", valid == 1, "two revocations at once have left no admin token")
 }
 
-// askAgain is bug 216. While half of the proxies are silent, a removal cannot be confirmed. To ask again must not make it seem so.
+// askAgain is bug 216. A removal cannot be confirmed while a shelf is stranded, and is refused once half of the proxies are silent.
+// To ask again must not make it seem confirmed.
 func askAgain(r *Run) {
-	c, login := r.start(size(4, 3)), r.startIssuer()
+	c, login := r.start(size(5, 3)), r.startIssuer()
 	c.admin("PUT", "/v1/issuers/login", login.spec())
-	voters := c.Named(c.status().AtlasVoters...)
-	for _, p := range rig.Without(c.Members(), voters...)[:6] {
+	_, on := c.byShelf(c.spread(1))
+	status := c.steadyStatus()
+	_, three := c.loneMajority(status, on, func(rig.Shelf, []*rig.Proxy) bool { return true })
+	via := rig.Without(c.Named(status.AtlasVoters...), three...)[0]
+	askTwice := func(command string, want int) {
+		args := append(strings.Fields(command), "--timeout", "8s")
+		code, said := c.Command(via, args...)
+		r.need(code == want, "fletch %s exits with %d: %s", command, code, said)
+		code, said = c.Command(via, args...)
+		r.Check("CLIENT-2", code == want && !strings.Contains(said, "now confirmed"), "fletch %s, which is not confirmed, exits with %d when asked again: %s", command, code, said)
+	}
+	for _, p := range three {
 		p.Pause()
 	}
-	r.sleep(3 * time.Second)
-	for _, command := range []string{"issuer remove login", "endpoint remove sink"} {
-		args := append(strings.Fields(command), "--timeout", "4s")
-		code, said := c.Command(voters[0], args...)
-		r.need(code == 3, "with half of the proxies silent, fletch %s exits with %d: %s", command, code, said)
-		code, said = c.Command(voters[0], args...)
-		r.Check("CLIENT-2", code == 3, "fletch %s, which is not confirmed, exits with %d when asked again: %s", command, code, said)
+	r.sleep(5 * time.Second)
+	askTwice("issuer remove login", 3)
+	askTwice("issuer remove login --if-exists", 3)
+	for _, p := range rig.Without(c.Awake(), via)[:7] {
+		p.Pause()
 	}
+	r.sleep(5 * time.Second)
+	askTwice("endpoint remove sink", 1)
 }
 
 // restoreLostRegion is bug 217. The keys name a region whose only proxy died as it joined the new cluster.

@@ -32,8 +32,8 @@ func frozenMajority(r *Run) {
 	c.revokeBesideStranded(shelf, leaked)
 	code, said := c.Command(c.first(), "recover", fmt.Sprint(shelf.ID), "--accept-data-loss", "--json")
 	r.need(r.Check("OPS-7", code == 0, "fletch recover exits with %d: %.300s", code, said), "the shelf was not recovered")
-	reply := c.first().Do("DELETE", "/v1/tokens/leaked", "")
-	r.need(r.Check("AUTH-11", reply.Status == 200, "after the recovery, the revocation gets %v", reply), "the revocation was not confirmed")
+	code, said = c.Command(c.first(), "token", "revoke", "leaked", "--if-exists")
+	r.need(r.Check("AUTH-11", code == 0, "after the recovery, fletch token revoke exits with %d: %.300s", code, said), "the revocation was not confirmed")
 
 	var asking sync.WaitGroup
 	for _, dated := range []bool{true, false} {
@@ -66,9 +66,13 @@ func (c *cluster) revokeBesideStranded(stranded rig.Shelf, secret string) {
 	code, said := c.Command(c.first(), "token", "revoke", "leaked")
 	r.Check("AUTH-11", code != 0 && strings.Contains(said, fmt.Sprint("shelf ", stranded.ID)),
 		"while shelf %d is stranded, fletch token revoke exits with %d and says %.300q", stranded.ID, code, said)
-	r.Logf("fletch token revoke says %q", said)
 	for _, p := range c.Members() {
 		reply := as(p, secret, "GET", "/v1/caller", "")
 		r.Check("AUTH-11", reply.Status == 401, "the revocation is unconfirmed, and %s answers its token with %v", p, reply)
 	}
+}
+
+// inForce reports whether a revocation is confirmed, or lacks only stranded shelves. No proxy whose clock runs may then take the token.
+func inForce(reply rig.Reply) bool {
+	return reply.Status == 200 || reply.Status == 504 && strings.Contains(reply.Body, `"unreached_shelves"`)
 }

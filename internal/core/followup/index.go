@@ -1,6 +1,8 @@
 package followup
 
 import (
+	"time"
+
 	"sort"
 
 	"github.com/tidwall/btree"
@@ -15,6 +17,7 @@ const LateAfter = object.Millis(5000)
 type entry struct {
 	*object.FollowUp
 	carrier object.Key
+	addedAt time.Duration // when this leader found it committed
 
 	queue  *queue        // the one that it waits in, if any
 	next   object.Millis // when it may start, by that queue's clock

@@ -28,9 +28,19 @@ type Result struct {
 	RetryAfter time.Duration
 }
 
+// send first waits for a proof from after the message's commit. A majority that was frozen through its recovery
+// still commits. Its answers are withheld, and its messages must be too. One proof covers a whole backlog.
 func (s *Schedule) send(a *attempt) {
 	s.begin(a)
-	s.proxy.Deliver(a.Message.Endpoint, func() (Delivery, bool) { return s.takeTurn(a) })
+	s.proxy.Survived(s.leader.ID(), a.addedAt, func(proved bool) {
+		switch {
+		case s.closed:
+		case proved:
+			s.proxy.Deliver(a.Message.Endpoint, func() (Delivery, bool) { return s.takeTurn(a) })
+		default:
+			s.end(a, lookAgain)
+		}
+	})
 }
 
 // takeTurn gives up an attempt whose message has ended or left while it waited, or whose URL may have changed.

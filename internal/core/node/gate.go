@@ -23,8 +23,8 @@ import (
 const (
 	// datingSlack is how far a client's reckoning may be behind a shelf's wall clocks.
 	datingSlack = object.Millis(2000)
-	// watchPatience is how long a watch's state waits for a proof. It is read again by then.
-	watchPatience = time.Second
+	// proofPatience is how long a watch's state or a message waits for a proof, before it is tried anew.
+	proofPatience = time.Second
 )
 
 // gate decides which answers of shelves may reach clients.
@@ -123,12 +123,21 @@ func (g *gate) passState(m *wire.WatchAnswer, take func(*wire.WatchAnswer)) {
 	case g.covers(g.clocks.latest(), m.Permitted):
 		take(m)
 	default:
-		g.prover.await(g.env.Now, g.env.Now+watchPatience, func(proved bool) {
-			if proved && !g.env.View.IsLost(m.Mark.Shelf) {
+		g.survived(m.Mark.Shelf, g.env.Now, func(proved bool) {
+			if proved {
 				take(m)
 			}
 		})
 	}
+}
+
+// survived tells whether a shelf is proved not to have been recovered by some time.
+func (g *gate) survived(shelf object.ShelfID, at time.Duration, done func(proved bool)) {
+	if !g.env.View.GuardsFreezes() {
+		done(true)
+		return
+	}
+	g.prover.await(at, g.env.Now+proofPatience, func(proved bool) { done(proved && !g.env.View.IsLost(shelf)) })
 }
 
 // passesOn reports whether the states that another proxy passes on may be shown. They must not come from one that has

@@ -24,7 +24,8 @@ import (
 // rollCallPatience is how long the voters of a shelf get, before all proxies are asked. It outlasts any round trip.
 const rollCallPatience = 300 * time.Millisecond
 
-// prover gets proofs for the requests that wait for one. Each of those is open at the shell, which bounds their number.
+// prover gets proofs for the requests that wait for one. Each is open at the shell, or is the read of a feed
+// or the try of a message, and all of those are bounded.
 type prover struct {
 	env      *env.Env
 	replicas *replicaSet
