@@ -46,7 +46,7 @@ so every lane keeps as many as it had: eight for `root`, six for `slow` and for 
 Only what no clock judges may run so. The test of the interpreter's prices measures time, and has processors of its own.
 
 **Halves.** Each half of `slow` has six processors. The halves of `quiet` run side by side after all else, each with the whole machine, and together keep about one processor busy.
-A half is every second test by name, so a new test needs no list.
+A half is every second test, so a new test needs no list.
 
 | Phase | Minutes, computed |
 |---|---|
