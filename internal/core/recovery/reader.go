@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	askAgainAfter = time.Second
+	// A page is asked for again after askAgainAfter, which doubles a few times: on a slow link, copies of it would hold it up.
+	askAgainAfter, mostDoublings = time.Second, 2
 	// pagesInFlight keeps hundreds of shelves from answering all at once.
 	pagesInFlight = 32
 	// patientTurns is how often all replicas of a shelf are asked in vain, once one has lost the inventory, before it counts as gone.
@@ -66,7 +67,7 @@ func (r *reader) ask() {
 	for _, s := range r.streams {
 		switch {
 		case s.ended || len(s.items) > s.refill:
-		case s.askedAt != 0 && now-s.askedAt <= askAgainAfter:
+		case s.askedAt != 0 && now-s.askedAt <= askAgainAfter<<min(s.misses, mostDoublings):
 			room--
 		default:
 			due = append(due, s)
