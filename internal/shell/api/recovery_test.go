@@ -10,6 +10,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -76,4 +77,15 @@ func TestAReportNamesTheShelvesThatALostOneHadTakenOver(t *testing.T) {
 	}
 	h.atlas.Store(next)
 	h.expect(h.send("GET /v1/shelves/4/recovery", ""), 200, `"inherited_from":[1,2]`)
+}
+
+// Its survivors would seem to be silent, and the operator might give them up.
+func TestARecoveryThatAnUpgradeHasInterruptedSaysHowToEndIt(t *testing.T) {
+	h := start(t, Config{})
+	next := h.Atlas().Edit()
+	next.Format = format.At(1)
+	next.Shelves = []atlas.Shelf{{ID: 1, Home: 1, State: atlas.Lost, Stranded: true}, {ID: 2, Home: 1, State: atlas.Lost}}
+	h.atlas.Store(next)
+	h.expect(h.send("GET /v1/shelves/1/recovery", ""), 400, "raise-version")
+	h.expect(h.send("GET /v1/shelves/2/recovery", ""), 200, `"done":true`)
 }

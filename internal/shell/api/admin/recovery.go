@@ -82,6 +82,9 @@ func (s *Handlers) Recovery(x *Request) *problem.Problem {
 	if !a.IsLost(id) {
 		return problem.NotFound.Because("this proxy knows of no recovery of shelf %d", id)
 	}
+	if err := a.CanRecover(); err != nil && a.Shelf(id).Recovering() { // the first release has begun it
+		return problem.Invalid.Because("%v", err)
+	}
 	return x.AnswerWith(describeRecovery(namer{a}, a.Shelf(id)))
 }
 
