@@ -13,7 +13,7 @@ voters, or by a shelf that granted a permit. That took 82 lines, a field in seve
 It still failed when every place with the date was lost, and it made recoveries wait out the clocks' error ([313](bug-313-a-recovery-waits-for-clocks-that-were-ahead.md), [345](bug-345-a-retirement-waits-for-a-recovery.md)).
 We wrote that no fix was possible. That is true only of IDs that carry nothing but a date.
 
-**Fix.** An ID carries the cluster's epoch, which rises with each loss. No shelf runs an ID of an epoch that it has not reached, and nothing revived runs one from before its loss. `object/epoch.go` has the argument, and
+**Fix.** An ID carries the cluster's epoch, which rises with each recovery. No shelf runs an ID of an epoch that it has not reached, and nothing revived runs one of an earlier epoch. `object/epoch.go` has the argument, and
 [epochs.md](epochs.md) the options. The saved dates and their waits are gone.
 
 **Tests.** `test/story/recovery_epoch_test.go`. The case that was expected to fail, in which all voters are lost and nobody has heard of the date, passed before its test was touched. `test/operators/id_runs_twice.py`.

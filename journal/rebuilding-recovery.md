@@ -44,6 +44,23 @@ so the successor is recovered in its turn, and the report says `incomplete`. Hal
 - *With whole logs for survivors, a plan loses and adds nothing.* Seed 1491 of the planner's test refuted that. If a name's reclaim is in entries that the survivor had not applied, it proves nothing (bug 344), and an older copy in a lost outbox
   comes back as `revived`. To call such a copy stale by its taker's numbers would lose an object whose give a deposed leader never committed. That is worse, so it stays, as the report's `rebuilt_buckets` warns.
 
+## What was measured
+One run each, on a busy machine. "Before" is the first release.
+
+| | Before | Now |
+|---|---|---|
+| Simulator, 100 proxies and 160,000 objects, of which 3,200 are lost: until they can be read | 18.7 s | 17.4 s |
+| The same, until they can be written | 75.6 s | 17.4 s |
+| The same, bytes of questions and answers | 32.7 MB | 10.4 MB |
+| 12 real proxies, 100 MB lost, all links at 40 Mbit/s (bug 329) | 155 s | 97 s |
+| Lines of the coordinator, the planner and their helpers, with comments | 1,708 | 1,322 |
+
+The old run happened to have no handover, so it does not show bug 329 itself. In the new one, a proxy found its links unfit four times. In both, two writes just after the end timed out.
+We did not look into that; the successor then retires, which sends the 100 MB over the same links again.
+Nothing was measured at 400 proxies or with millions of keys. By the simulator's 65 bytes for an object, 2 million would take 130 MB, and 20 million 1.3 GB. The successor judges at most 160,000 names a second, so that is at least 13 s, or two minutes.
+
+With the real first release, on 12 proxies, the manual's way out of an upgrade worked both for a shelf that was lost half way, and for an upgrade that began during a recovery.
+
 ## What it costs
 - Every key of the cluster passes through one proxy, twice: as an object and as a name.
 - Each replica of each live shelf keeps its state at the cut until the plan is made. That shares all memory but what changes meanwhile, as for a backup. No shelf finishes retiring in that time.

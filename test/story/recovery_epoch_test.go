@@ -379,3 +379,71 @@ func TestAShelfThatIsLostDuringAnUpgradeIsRecoveredAfterIt(t *testing.T) {
 	s.Expect(at, key, "0")
 	s.MustPut(at, key, "1")
 }
+
+// The doomed shelf is only cut off, and one neighbour has not heard that it is lost. A call that has run on a live shelf
+// since then takes its receipt there, by way of that neighbour. Its second counter stays behind.
+func TestAnIDThatRanWhileTheFenceWasClosingDoesNotRunAgain(t *testing.T) {
+	playDoomed(t, func(d *doomed) {
+		island := d.voters[:3]
+		apart := slices.IndexFunc(d.Machines(), func(m *sim.Machine) bool {
+			voters := votersOf(d.Stage, d.Shelf(m.Name))
+			return !slices.Contains(d.Atlas().Voters, m.ID()) && !slices.ContainsFunc(voters, func(v *sim.Machine) bool { return slices.Contains(d.voters, v) })
+		})
+		unaware := d.Machines()[apart]
+		via := d.Shelf(unaware.Name)
+		first, second := d.Create(d.bystander), d.Create(d.bystander)
+		mend := d.Watch(func(from, to *sim.Machine, m wire.Message) bool {
+			switch m.(type) {
+			case atlas.Update, *wire.Outage:
+				return to != unaware && !slices.Contains(island, to)
+			}
+			return slices.Contains(island, from) == slices.Contains(island, to) || from == unaware || to == unaware
+		})
+		d.Await("the outage", func() bool { return d.Atlas().Shelf(d.shelf).Stranded })
+		d.Advance(2 * time.Second)
+		recoverStranded(d.Stage, d.bystander)
+		d.Advance(time.Second)
+
+		d.call = d.Call("count", "add", []object.Key{first, second}, nil, nil)
+		d.call.ID = object.NewOpID(d.Wall()+object.MaxLead-1000, 1, 2)
+		d.Succeeded(d.Do(d.bystander, d.call))
+		arrivals := story.Watch(d.Stage, func(sent story.Sent[*wire.Taken]) bool { return sent.Message.Taker == d.shelf && sent.Message.Giver == via })
+		pass := func(from, to *sim.Machine, taker object.ShelfID) {
+			d.Inject(to, from, &wire.Want{Route: wire.Route{Key: first}, Taker: taker, Age: wire.Age{ID: d.NewID(), Origin: to.ID()}})
+			d.Advance(2 * time.Second)
+		}
+		pass(d.Machine(d.bystander), unaware, via)
+		pass(unaware, island[0], d.shelf)
+		if !arrivals.Any() {
+			t.Fatal("the story needs the receipt on the lost shelf")
+		}
+		for _, m := range island {
+			m.Kill()
+		}
+		mend()
+		d.Await("the recovery", func() bool { return !d.Atlas().Shelf(d.shelf).Recovering() })
+		d.mustNotRunAgain()
+		d.Expect(d.bystander, second, "1")
+	})
+}
+
+// The archive has the dates of a minute to come, and is lost.
+func TestANewIDRunsAtOnceOnAnObjectWhoseArchiveWasLost(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 6, 3)
+	key, id, at := s.Create("osaka-1"), s.Shelf("osaka-1"), "frankfurt-1"
+	for n := range 300 {
+		op := s.WriteOp(key, "1")
+		op.ID = object.NewOpID(s.Wall()+object.Millis(n%59*1000), uint64(n), 2)
+		s.Succeeded(s.Do("osaka-1", op))
+	}
+	s.Advance(time.Second)
+	for _, m := range slices.DeleteFunc(votersOf(s, id), func(m *sim.Machine) bool { return slices.Contains(s.Atlas().Voters, m.ID()) })[:3] {
+		m.Kill()
+	}
+	s.Advance(15 * time.Second)
+	recoverStranded(s, at)
+	s.Await("the recovery", func() bool { return !s.Atlas().Shelf(id).Recovering() })
+	s.Advance(time.Second)
+	s.MustPut(at, key, "2")
+}

@@ -9,14 +9,28 @@ const (
 	epochLossBits       = restoreShift - epochGenerationBits
 )
 
-// Epoch is the one for new operation IDs. It rises when a shelf is given up, when the atlas is
-// recovered, whose lost versions may have given up shelves, and when a backup is restored, whose
+// Epoch is the one for new operation IDs. It rises when a recovery is published, when the atlas is
+// recovered, whose lost versions may have published one, and when a backup is restored, whose
 // cluster may have gone on to any of that. It is 0 until then, and at cluster version 1.
 func (a *Atlas) Epoch() object.Epoch {
+	return a.epochAfter(func(s *Shelf) bool { return s.State == Lost && !s.Recovering() })
+}
+
+// NextEpoch is the one that the recovery under way will begin. It rises with each shelf that is given up.
+func (a *Atlas) NextEpoch() object.Epoch {
+	return a.epochAfter(func(s *Shelf) bool { return s.State == Lost })
+}
+
+func (a *Atlas) epochAfter(recovered func(*Shelf) bool) object.Epoch {
 	if a.Format.InUse < 2 {
 		return 0
 	}
-	epoch := object.Epoch(a.Version.Generation())<<epochLossBits + object.Epoch(a.RecoveryEpoch())
+	epoch := object.Epoch(a.Version.Generation()) << epochLossBits
+	for i := range a.Shelves {
+		if recovered(&a.Shelves[i]) {
+			epoch++
+		}
+	}
 	if a.Restore.Stage >= Loading { // an earlier stage may be undone
 		epoch += RestoredEpoch(a.Restore.Floor)
 	}

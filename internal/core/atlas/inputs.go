@@ -39,7 +39,7 @@ func (a *Atlas) NewInputs(sources []Source, horizon object.Millis) *Inputs {
 	inputs := &Inputs{
 		Sources: sources, Live: a.LiveShelves(), Cut: a.Version, Newest: object.ShelfID(len(a.Shelves)),
 		Floor:   (uint64(a.RecoveryEpoch()) + uint64(a.Restore.Floor>>rangeShift)) << rangeShift,
-		ShutOut: object.Dates{Through: horizon, Epoch: a.Epoch()},
+		ShutOut: object.Dates{Through: horizon, Epoch: a.NextEpoch()},
 	}
 	for name, creator := range a.BucketCreators {
 		inputs.Regions = append(inputs.Regions, BucketRegion{name, creator})

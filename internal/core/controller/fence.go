@@ -45,7 +45,7 @@ func surveyLoss(p *plan, lost []object.ShelfID) (sources []atlas.Source, missing
 		}
 		sources = append(sources, best)
 	}
-	epoch := p.next.Epoch()
+	epoch := p.next.NextEpoch()
 	for _, id := range p.next.LiveShelves() {
 		if epoch == 0 || !p.news.led(id) || p.news.shelf(id).Fenced != epoch {
 			missing.Shelves = append(missing.Shelves, id)
@@ -56,7 +56,7 @@ func surveyLoss(p *plan, lost []object.ShelfID) (sources []atlas.Source, missing
 
 // holds reports whether the wait is over. It begins the wait if it can.
 func (f *lossFence) holds(p *plan, missing *atlas.WaitingOn) bool {
-	epoch := p.next.Epoch()
+	epoch := p.next.NextEpoch()
 	if f.epoch != epoch && len(missing.Unfenced)+len(missing.Shelves) == 0 {
 		*f = lossFence{epoch, p.now}
 	}

@@ -55,7 +55,7 @@ func (l *Leader) Fenced() object.Epoch {
 	if !recovering || !l.Open() {
 		return 0
 	}
-	return view.Epoch()
+	return view.NextEpoch()
 }
 
 // MayLoad reports whether the leader is that of a hidden successor, and may propose a part of its plan.

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "d957e1156763f3ef"
+const goldenDigest = "05c2476094d76d35"

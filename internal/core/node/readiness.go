@@ -94,9 +94,10 @@ func (r readiness) vetRegion(key object.Key) *object.Outcome {
 	return nil
 }
 
-// vetEpoch refuses an ID from an epoch that this proxy has not reached, or returns nil.
+// vetEpoch refuses an ID from an epoch that this proxy has not reached, or returns nil. One that a recovery
+// is about to begin may have begun elsewhere, so its ID waits at the holder instead.
 func (r readiness) vetEpoch(epoch object.Epoch) *object.Outcome {
-	if epoch == 0 || epoch <= r.view.Epoch() {
+	if epoch <= r.view.Epoch() || epoch <= r.view.NextEpoch() {
 		return nil
 	}
 	return refusal(object.Unavailable, "this proxy has not heard of epoch %d. If no proxy has, the operation ID was made for another cluster", epoch)

@@ -11,13 +11,13 @@
 //
 // A recovery has four steps. The controller takes the first and the last (controller/recovery.go).
 //
-//  1. Fence. The loss raises the cluster's epoch. The lost shelves' replicas freeze, and every live shelf commits
+//  1. Fence. The lost shelves' replicas freeze, and every live shelf commits
 //     that it gives them nothing more, and takes nothing more from them. The lost shelves' permits are then waited out.
 //  2. Fix the inputs. One version of the atlas names the best frozen replica of each lost shelf, and announces
 //     a cut, as for a backup. Each live shelf's replicas keep their state at its marker (inventories.go).
 //  3. Plan. A new shelf, the successor, reads those inventories in order of name (reader.go). A pure function says
 //     what becomes of each name (plan.go), and the successor logs the results (loader.go). It is hidden, and serves nothing.
-//  4. Publish. One version of the atlas opens the successor, ends the recovery, and has the report.
+//  4. Publish. One version of the atlas opens the successor, has the report, and begins a new epoch (see object.Epoch).
 //
 // Why the plan is right, though the cluster works on meanwhile:
 //
