@@ -205,14 +205,20 @@ func (h *heir) expectNewWrites() {
 	}
 }
 
+// expectFollowUpsToRun waits for their effects too, since a listing may miss one that is moving between shelves.
 func (h *heir) expectFollowUpsToRun() {
+	eventually(h.t, func() error {
+		followed, err := h.api.Get(within(h.t), "followed")
+		h.messages.mu.Lock()
+		defer h.messages.mu.Unlock()
+		orders := slices.Sorted(maps.Values(h.messages.taken))
+		if string(followed.Value) != strconv.Itoa(keptOrders) || !slices.Equal(orders, []int{0, 1, 2}) {
+			return fmt.Errorf("%s calls have run (%v), and the warehouse has the orders %v", followed.Value, err, orders)
+		}
+		return nil
+	})
 	eventually(h.t, func() error { return countFollowUps(h.t, h.api, client.Pending, 0) })
 	eventually(h.t, func() error { return countFollowUps(h.t, h.api, client.Failed, keptOrders) })
-	h.messages.mu.Lock()
-	defer h.messages.mu.Unlock()
-	if orders := slices.Sorted(maps.Values(h.messages.taken)); !slices.Equal(orders, []int{0, 1, 2}) {
-		h.t.Errorf("the warehouse has the orders %v", orders)
-	}
 }
 
 func countFollowUps(t *testing.T, api *client.Client, state client.FollowUpState, want int) error {

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
@@ -36,7 +38,12 @@ func TestTheLastReleasesCommandLineWorksNewProxies(t *testing.T) {
 	admin.types(`call greet.hello -w n -a "you"`, 0, `"hello you"`)
 	admin.types("call greet.hello -w n -a 1", 4, "greet.star:3")
 	admin.types("procedures show greet", 0, "def hello")
-	admin.types("follow-ups list", 0, "tally.add")
+	eventually(t, func() error { // a listing may miss a follow-up that is moving between shelves
+		if list := admin.types("follow-ups list", 0, ""); !strings.Contains(list, "tally.add") {
+			return fmt.Errorf("the follow-ups are:\n%s", list)
+		}
+		return nil
+	})
 	admin.types("follow-ups drop --all --state pending --for tally.add", 0, "")
 	admin.types("endpoint set warehouse http://127.0.0.1:1/unused", 0, "whsec_")
 	admin.types("issuer list", 0, "")
