@@ -104,6 +104,7 @@ func TestAnIDDoesNotRunAgainAfterARecoveryThoughTheLostShelfsClocksWereAhead(t *
 				t.Fatal("the recovery does not end")
 			}
 			s.Expect(far, second, want)
+			s.Until(2*time.Minute, func() bool { return call.ID.Time() < s.Wall()+object.MaxLead/2 }) // or it is refused for its date alone
 			t.Log("the retry is answered:", story.Describe(s.Do(far, call).Outcome))
 			s.Expect(far, second, want)
 			s.MustPut(far, first, "5")

@@ -407,7 +407,9 @@ func TestAnIDThatRanWhileTheFenceWasClosingDoesNotRunAgain(t *testing.T) {
 		d.call = d.Call("count", "add", []object.Key{first, second}, nil, nil)
 		d.call.ID = object.NewOpID(d.Wall()+object.MaxLead-1000, 1, 2)
 		d.Succeeded(d.Do(d.bystander, d.call))
-		arrivals := story.Watch(d.Stage, func(sent story.Sent[*wire.Taken]) bool { return sent.Message.Taker == d.shelf && sent.Message.Giver == via })
+		arrivals := story.Watch(d.Stage, func(sent story.Sent[*wire.Taken]) bool {
+			return sent.Message.Taker == d.shelf && sent.Message.Giver == via
+		})
 		pass := func(from, to *sim.Machine, taker object.ShelfID) {
 			d.Inject(to, from, &wire.Want{Route: wire.Route{Key: first}, Taker: taker, Age: wire.Age{ID: d.NewID(), Origin: to.ID()}})
 			d.Advance(2 * time.Second)
