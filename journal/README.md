@@ -18,6 +18,7 @@ Testers and the fixing found those from 100 on. [docs/bugs.md](../docs/bugs.md) 
 | | |
 |---|---|
 | [baseline](baseline.md) | the first commit on which a checkout worked, and its figures |
+| [a-real-shop](a-real-shop.md) | expiry, the time and shoppers' tokens in the benchmark, and what they cost 1261a67a |
 | [full-scale](full-scale.md) | 400 and 1,000 proxies, and what limits the slowest 1% of checkouts |
 
 ## The foundations

@@ -33,4 +33,21 @@ The price is that the order of two generators' operations is known only to withi
 **The plan, which has not been run:** 55 generators of two cores at 9,000 operations a second each (0.8 of a core, and 1.5 s without answers), and 30 of three cores at 10,000 watchers each (two cores).
 It assumes that a real network costs no more than loopback, which also does the receiver's work on the sender's time.
 
-A run that is late all the same says so in its first line.
+## `brownout` is better, and not cured
+Operations held back on 40 proxies of 1261a67a, one run each:
+
+| | `plain` | `exact` |
+|---|---|---|
+| one generator | 21,000 | |
+| five | 471 | 1,502 |
+| and sales get the spare slots, and a wait for a silent proxy's handshake does not count | 15 | 4,586 |
+
+Sales had slots for three seconds, however many were free, and their retries took turns from two. We first blamed the handshakes of paused proxies, but a pause by itself held nothing back. The last two changes were measured only together.
+With the exact shop the proxies leave thousands unanswered for 30 s, far more in the second run than in the first, and each of those wants up to four connections. No attempt was interrupted in that run, so they waited either
+for a retry's turn or for a turn to dial. We did not find out which. A run that is late says so in its first line.
+
+## The checker
+`BenchmarkVerdict -peak.workload` made a right history of all of `record-sale` with the exact shop: 42.8 million operations, expiries and final reads included, in 2.6 GB of files. Fetching and checking it took 409 s on four cores of a busy machine, 1,005 s of processor time, and 13 GiB.
+That is 23 µs and 330 bytes an operation, so nothing was changed. A third is Starlark. More cores will help little: on 32, real runs of 1.3 million took 7 to 13 µs of wall time an operation, probably since a busy object's calls are replayed one by one.
+
+That history had no faults and no watchers. The trails of 300,000 watchers should add about 1.2 GB, and their 8 billion samples of lag about a minute of processor time. Both are estimates.
