@@ -17,6 +17,7 @@ We had tried to mend that after the cut. No rule can, since a thief with removed
 - **The removed keep their votes.** "Most" used to hold if all who were not removed agreed. So a minority became the majority by removing the rest.
 - **Removals are refused, and not merely useless.** A minority that removed the others could otherwise never be most again, even after the cut had ended. For the same reason a proxy that leaves is removed only while the rest are most.
 - **No region may have half of the votes,** or the loss of one region would end the cluster, against P1. The largest region's proxies share one vote fewer than the others have. With two regions on the roll, each has exactly half.
+- **A leader without most moves no replica.** In the first story of a cut, it replaced the other side's voters, and the atlas that the majority recovered then named voters that a shelf no longer had.
 - **A recovered atlas keeps the old roll** until most of that have saved it. Otherwise a proxy that had answered the poll, and missed its result, could back both generations.
 - **Two recoveries at once,** each giving up only the other's proxy, can both succeed, since the proxies in between answer both. They then made two atlases with one version.
   We first had each proxy answer one recovery at a time, for 2 s. Taking that rule out broke no test, and a test that lost the first result broke the rule. So each recovery now also claims a generation above all that others have claimed, as in Paxos, and the later one wins.
@@ -31,4 +32,4 @@ We had tried to mend that after the cut. No rule can, since a thief with removed
 ## What it costs
 - **Availability.** A cluster that loses half of its roll at once now stops altogether after 2 to 4 s. Before, it served on wherever shelves had their quorums, if the atlas had one too, and `recover-atlas --data` revived even two proxies in place.
   With three regions of two, that is the loss of a region and one more proxy within about 10 s, before the roll has shrunk. If they are gone for good, the way out is an outage for a restore, and new credentials for all clients.
-- **A checkout** pays nothing that we could measure. Each message that arrives stores one time, and the atlas's leader counts the roll every 50 ms.
+- **A checkout** waits for nothing new; we did not measure it. Each message that arrives stores one time, and the atlas's leader counts the roll every 50 ms.

@@ -34,6 +34,16 @@ Inside the group nothing can show the difference. But a confirmed write has alwa
 - **Time.** Such an election takes one more round trip to the farthest proxy, or 0.5 s if an excused one is silent. An ordinary failover asks nobody (`TestAnOrdinaryFailoverAsksNoWitness`).
 - **A checkout** waits for nothing new. Each answer and parcel has about 10 more bytes. A proxy whose table has changed syncs it once a second: about 20 bytes for each shelf.
 
+`peak` on the simulator, with 5 regions of 3, `--scale 0.02` and `--seconds 0.3`; one run each, of its last phase:
+
+| | Before | With marks |
+|---|---|---|
+| regional checkout, p50 and p99 | 47.6 and 198.5 ms | 47.6 and 198.4 ms |
+| wide-area bytes for an operation | 759 | 763 |
+
+The simulator does not time the new code. Marking an answer and noting it take 31 ns together, and allocate nothing (`BenchmarkMarkOfAnAnswer`). We did not compare real clusters, since the machine was too busy to show so little.
+
 ## What is left
+- The model's search with witnesses has one entry or none. With two it did not end in four minutes, so the rule for a deposed leader has only its test.
 - An answer that is still on its way when its origin is asked is not yet known there. It would have to be delayed for longer than the voters' restore and restart.
 - A returning disk that is sent a snapshot from beyond its log's end cannot tell that its history differs, and keeps nothing aside.
