@@ -88,11 +88,9 @@ type watch struct {
 	leftAt time.Time
 	// heardAt is when the present stream last completed an event or a heartbeat.
 	heardAt time.Time
-	// behind is set from an event or a wait beyond the end of the lease, until a heartbeat renews that.
+	// behind is set from an event or a wait beyond the end of the lease, until a heartbeat renews that on time. After a proxy's
+	// clock has stood still, all its heartbeats are late and their leases short, and only a new stream helps.
 	behind bool
-	// lagging is set from then until a heartbeat comes on time. A proxy's clock that has stood still makes all later leases
-	// of the stream shorter.
-	lagging bool
 	// leaveAt is when its patience with the present stream ends, if it has a reason to leave.
 	leaveAt time.Time
 }
@@ -214,7 +212,7 @@ func (w *watch) read(stream io.Reader, silence *time.Timer) error {
 		key.stated = false
 		key.doubted = false
 	}
-	w.behind, w.lagging = false, false
+	w.behind = false
 	w.leaveAt = time.Time{}
 	last := newLease()
 	lines := bufio.NewScanner(timedReader{stream, silence, last, func() { w.setBehind(true) }})
@@ -249,7 +247,7 @@ func (w *watch) read(stream io.Reader, silence *time.Timer) error {
 		}
 		w.heardAt = time.Now()
 		switch {
-		case !w.behind && !w.lagging && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
+		case !w.behind && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
 			w.leaveAt = time.Time{}
 		case w.leaveAt.IsZero():
 			w.leaveAt = time.Now().Add(w.patience + rand.N(w.patience/2))
@@ -290,8 +288,7 @@ func parseObject(data []byte, o *Object) error {
 func (w *watch) takeHeartbeat(text []byte, last *lease) {
 	if last.renew(string(text)) {
 		waited := time.Since(w.heardAt) > realWait // or a slow caller would be told stale and live for ever
-		w.lagging = (w.lagging || w.behind) && last.late
-		w.setBehind((w.behind || waited) && last.ended())
+		w.setBehind(w.behind && last.late || (w.behind || waited) && last.ended())
 	}
 }
 

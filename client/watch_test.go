@@ -216,12 +216,9 @@ func TestAWatchStaysWhileItsFirstStatesComeSlowly(t *testing.T) {
 // Its proxy stands still for a while, and then counts on as if nothing had happened.
 func TestAWatchIsLiveOnlyUnderALease(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		freeze time.Duration
-		want   string
-	}{
-		"a freeze that outlasts every lease": {2500 * time.Millisecond, "1 stale 2 3 live"},
-		"one that leaves them too short":     {1100 * time.Millisecond, "1 stale 2 live stale live stale"},
+	for name, freeze := range map[string]time.Duration{
+		"a freeze that outlasts every lease": 2500 * time.Millisecond,
+		"one that leaves them too short":     1100 * time.Millisecond,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -237,7 +234,7 @@ func TestAWatchIsLiveOnlyUnderALease(t *testing.T) {
 					say(0, object, 3)
 					return
 				}
-				say(c.freeze, object+": 0 500\n\n", 1)
+				say(freeze, object+": 0 500\n\n", 1)
 				say(0, object, 2)
 				for thawed := time.Now(); r.Context().Err() == nil; {
 					age := time.Since(thawed).Milliseconds()
@@ -261,8 +258,8 @@ func TestAWatchIsLiveOnlyUnderALease(t *testing.T) {
 					break
 				}
 			}
-			if all := strings.Join(got, " "); !strings.HasPrefix(all, c.want) || !strings.HasSuffix(all, "3 live") {
-				t.Errorf("got %s, want %s and then a new stream", all, c.want)
+			if all := strings.Join(got, " "); all != "1 stale 2 3 live" {
+				t.Errorf("got %s, want it stale until a new stream", all)
 			}
 		})
 	}

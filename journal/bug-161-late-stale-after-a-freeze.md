@@ -29,7 +29,8 @@ Now each heartbeat names the stream's age at which the oldest live copy will be 
 | Put the lease in every stream's heartbeats | Clients of 1261a67a read a heartbeat as one number |
 
 A first design missed that a key which turns live may be older than the lease under way. Such a lease is now cut short before the `live`.
-It also missed a freeze of about a second: every later lease of that stream is then too short by as much, and the watch flapped for good, since each `live` reset its patience. A client now leaves a stream whose heartbeats stay late after a lapse.
+It also missed a freeze of about a second: every later lease of that stream is then too short by as much, and the watch flapped for good, since each `live` reset its patience. Leaving such a stream after some seconds still showed up to ten flaps on real processes. A client now stays stale from a lapse until a heartbeat is on time, and so leaves in the usual way.
+That trial, with all three clients and freezes of 0.4 to 5 s, saw no live key lag by over 1.79 s.
 
 **Tests.** `TestAWatchIsLiveOnlyUnderALease` and its twins in TypeScript and Python; `TestALeaseRestsOnTheOldestLiveKey`; `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`;
 `TestStatesThatWaitedThroughAFreezeDoNotMakeAWatchLive`, `TestAProxyThatWasFrozenDoesNotMakeAWatchBeyondItLive` and `TestAWatcherGetsNewStatesOfACopyThatAFreezeHasAged`.

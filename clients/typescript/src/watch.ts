@@ -52,10 +52,11 @@ export class Watch<T> {
   /** When the present stream last completed an event or a heartbeat. */
   #heardAt = -Infinity;
   #patienceMs = firstPatienceMs;
-  /** Set from an event or a wait beyond the end of the lease, until a heartbeat renews that. */
+  /**
+   * Set from an event or a wait beyond the end of the lease, until a heartbeat renews that on time. After a proxy's
+   * clock has stood still, all its heartbeats are late and their leases short, and only a new stream helps.
+   */
   #behind = false;
-  /** Set from then until a heartbeat comes on time. A proxy's clock that has stood still makes all later leases of the stream shorter. */
-  #lagging = false;
   /** When its patience with the present stream ends, if it has a reason to leave. */
   #leaveAt = Infinity;
 
@@ -155,7 +156,7 @@ export class Watch<T> {
 
   async *#read(next: () => Promise<{ value?: Uint8Array }>): AsyncGenerator<WatchEvent<T>> {
     for (const key of this.#keys.values()) Object.assign(key, { mentioned: false, stated: false, doubted: false });
-    this.#behind = this.#lagging = false;
+    this.#behind = false;
     const lease = new Lease();
     const decoder = new TextDecoder();
     let text = "";
@@ -171,7 +172,7 @@ export class Watch<T> {
       if (text.startsWith("event") && lease.ended) yield* this.#setBehind(true);
       if (blocks.length === 0) continue;
       // A new stream sheds a backlog even at the same proxy.
-      if (!this.#behind && !this.#lagging && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
+      if (!this.#behind && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
         this.#leaveAt = Infinity;
       } else if (this.#leaveAt === Infinity) {
         this.#leaveAt = performance.now() + this.#patienceMs * (1 + Math.random() / 2);
@@ -192,9 +193,8 @@ export class Watch<T> {
 
   *#take(block: string, lease: Lease): Generator<WatchEvent<T>> {
     if (lease.renew(block)) {
-      this.#lagging = (this.#lagging || this.#behind) && lease.late;
       const waited = performance.now() - this.#heardAt > realWaitMs; // or a slow caller would be told stale and live for ever
-      yield* this.#setBehind((this.#behind || waited) && lease.ended);
+      yield* this.#setBehind((this.#behind && lease.late) || ((this.#behind || waited) && lease.ended));
       return;
     }
     const [, type, data] = /^event: (object|stale|live)\ndata: (.*)$/s.exec(block) ?? [];
