@@ -36,10 +36,10 @@ So the real tests mostly wait: most keep less than one processor busy. And the c
 | Option | Minutes, computed | |
 |---|---|---|
 | Only move mutations, fuzzing, fresh seeds and the slow race runs out | over 35 | `slow` and then `quiet` alone take 33 |
-| Give real clusters fewer processors, so that more lanes fit | about 18 | A starved proxy looks like a faulty one, and a test would change its meaning. Not done |
+| Give real clusters fewer processors, so that more lanes fit | not computed | A starved proxy looks like a faulty one, and a test would change its meaning. Not done |
 | Give computation eight processors of its own | over 25 | That leaves 24 for lanes that need 30 |
 | Run computation as a phase of its own | about 26 | |
-| **Halve `slow` and `quiet`, and give computation the time that is left over** | **about 22** | |
+| **Halve `slow` and `quiet`, and give computation the time that is left over** | **about 23** | |
 
 **Time that is left over.** The simulator, Spin and the linter run under `SCHED_IDLE` on all processors. The kernel takes a processor from them as soon as a proxy wants it,
 so every lane keeps as many as it had: eight for `root`, six for `slow` and for `test/e2e`, four for upgrades and clients. They still share caches and memory with the proxies.
@@ -51,9 +51,10 @@ A half is every second test, so a new test needs no list.
 | Phase | Minutes, computed |
 |---|---|
 | install, generate and build, cold | 2, and 2 more on a new machine |
-| six lanes and the computation; the longest lane decides | 12 to 14 |
+| six lanes and the computation; the longest lane decides | 13 to 15 |
 | `quiet` | 6 |
 
+With this round's new tests, `slow-1`, `slow-2` and `test-e2e` took 447, 536 and 566 s, all three on the same four processors. The halves of `quiet` took 269 and 346 s, and passed side by side on four.
 The whole gate had not been run when this was written. Each run ends with a table of its stages, which replaces these sums.
 
 ## Nothing is left out
