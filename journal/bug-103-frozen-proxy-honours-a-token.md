@@ -31,4 +31,4 @@ Now every shelf logs a revocation before it is confirmed, and the command names 
 **Tests.** `TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas`, whose case "frozen with both clocks" was the expected failure. It passes merely because pongs tell of revocations, so those of `test/story/frozen_revocation_test.go` withhold all pongs.
 Also `TestAFrozenLeaderOfTheAtlasVouchesForNobody` and `TestTheLeaseOnTheAtlasEndsByTheWallClockToo`.
 
-**Cost.** No confirmation while a shelf is stranded, and a round trip more for a replayed receipt and for a request that only reads the atlas. Of the first fix: when a proxy's wall clock steps ahead by over a second, it may answer 503 for a few tenths of a second.
+**Cost.** No confirmation while a shelf is stranded, and a round trip more for a replayed receipt and for any request that is no operation. Of the first fix: when a proxy's wall clock steps ahead by over a second, it may answer 503 for a few tenths of a second.

@@ -15,5 +15,5 @@ Any two majorities meet, so a shelf gets no such permit once that wait has begun
 
 **Tests.** `TestAShelfWithItsQuorumServesThoughTheAtlasHasNone`, which was the expected failure; `TestAMinorityGivesUpNoShelf`, `TestARecoveryWaitsUntilMostProxiesKnowOfTheLoss`.
 
-**Cost.** A recovery takes one more version of the atlas before its fence begins. A minority's recovery rests on the operator's word, where it was fenced. A new leader with no other source waits for the next round of pings, which come about once a second.
+**Cost.** A recovery takes one more version of the atlas before its fence begins. A minority's recovery would rest on the operator's word, where it was fenced. Since [bug 289](bug-289-two-clusters-outlast-the-cut.md) a minority takes no such request at all. A new leader with no other source waits for the next round of pings, which come about once a second.
 It needs cluster version 2, since a recovery by the first release does not wait for most proxies.

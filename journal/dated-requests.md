@@ -32,6 +32,16 @@ The origin takes the later of that date and its own time. Either clock may be th
 Those are means of ten reads in the simulator, on 10 regions of 4, except the prototype's. Writes differ by 1 to 4 ms. On 5 regions, where Virginia's third region is far, it is 154 ms against 94.
 4 ms of each is the least gap between two heartbeats to a voter.
 
+On ten real proxies, a tester measured these undated reads at the holder. Dated ones, and all of the first release's, took 23 ms at the median throughout.
+
+| | Median | Longest |
+|---|---|---|
+| calm | 26 ms | 34 ms |
+| one voter's links are 120 ms slower each way | 246 ms | 250 ms |
+| a voter is killed, or a region | 134 ms | 437 ms |
+
+The longest are from just after the death, when the proof first waits 300 ms for the voters.
+
 A proof says that the origin's atlas lacks no loss, and not that some one shelf is alive. So it can begin before the shelf is known, all waiting requests share it, and it serves for listings, backups and [revocations](revocations-in-the-log.md) too.
 For those it comes first, and replies from shelves that the atlas calls lost are dropped.
 

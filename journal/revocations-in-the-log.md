@@ -18,7 +18,7 @@
 - **A replayed receipt waits for the quorum.** It never had to, since a receipt stays true. But a thawed holder that is its own origin would have shown one without hearing from anybody.
 - **A shelf that is being recovered counts as unreached.** It logs nothing more, and may serve until its permit ends.
 
-Requests that need no shelf wait for [a proof](dated-requests.md#the-proof-for-a-request-without-a-date), and have their token judged again. Commands need none, since the atlas's leader judges their token.
+Requests that need no shelf wait for [a proof](dated-requests.md#the-proof-for-a-request-without-a-date), and have their token judged again. We first left commands out, since the atlas's leader judges their token. A tester's revoked token then learned the names and versions of modules from their refusals.
 
 On real processes `fletch token revoke` at first named nothing. The client retried the 504 until its deadline, and showed the last attempt, which had no time to learn anything. It now stops at an answer with `unreached_shelves`.
 
@@ -30,6 +30,6 @@ So it waits half a second for a proof, and then answers by the atlas that it has
 In the simulator, on 5 regions of 3:
 - A revocation is confirmed after 1.1 s, where adding a token takes 1.0 s. Each shelf commits one entry for it, and also whenever an issuer's keys change.
 - A replayed receipt takes 20 ms in Osaka, and took under 1.
-- A listing, the opening of a watch and an admin's GET take 20 to 154 ms more: the round trip to the farthest voter of the proxy's shelf.
+- A listing, the opening of a watch and an admin's request take 20 to 154 ms more: the round trip to the farthest voter of the proxy's shelf.
 - A request that is held up for over half a second while any token is revoked gets 503, or 504 if it is a retry, and is sent again.
 - There is no confirmation while a shelf is stranded. A script that revokes a token during an outage now fails, though the token is refused.

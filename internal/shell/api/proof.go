@@ -3,7 +3,6 @@ package api
 import (
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/node"
@@ -15,7 +14,7 @@ import (
 // So every route rests on something from outside:
 //
 //   - An operation or a read takes its date and the version that judged its token to the core, whose gate checks both.
-//   - A command has its token judged again by the atlas's leader.
+//   - A repair that needs no leader of the atlas has its token judged by most proxies.
 //   - Any other request waits until the core has proved its atlas, and is then judged by that.
 
 // parseSent reads the client's date for this attempt.
@@ -53,12 +52,9 @@ func (x *exchange) tellTime(answer *node.Answer) {
 // diagnosisPatience is how long a request for the status or the metrics waits for a proof.
 const diagnosisPatience = 500 * time.Millisecond
 
-// prove has the atlas proved for a route that needs that, and then judges the token again. A proxy that
+// prove has the atlas proved, and then judges the token again. A proxy that
 // can prove nothing still tells an operator why: see route.freshness.
 func (s *Server) prove(x *exchange, r *route) *problem.Problem {
-	if !r.needsProof() {
-		return nil
-	}
 	began, patience := time.Now(), x.Timeout
 	optional := r.freshness() < node.CaughtUp
 	if optional {
@@ -72,14 +68,9 @@ func (s *Server) prove(x *exchange, r *route) *problem.Problem {
 	return s.reauthorize(x)
 }
 
-// needsProof is false of operations, reads and commands. A cut's command answers with what the atlas has,
-// and the objects of a restore and the follow-ups do not pass its leader.
+// needsProof is false of operations, reads and those repairs. A command needs one though the atlas's
+// leader judges its token too, since this proxy's atlas may turn it down before that.
 func (r *route) needsProof() bool {
-	switch {
-	case r.scopes == public || r.meter.operation != "" && r.pattern != "/v1/watch":
-		return false
-	case r.method == http.MethodGet:
-		return true
-	}
-	return r.method == http.MethodPut && r.pattern == "/v1/cuts/{id}" || r.pattern == "/v1/restores/{id}/objects" || strings.HasPrefix(r.pattern, "/v1/follow-ups/")
+	repairs := r.freshness() < node.CaughtUp && r.method != http.MethodGet
+	return r.meter.operation == "" && !repairs
 }

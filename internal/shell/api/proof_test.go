@@ -51,14 +51,15 @@ func TestAServiceIsToldTheTimeOnlyWithAShelfsAnswer(t *testing.T) {
 	}
 }
 
-// provedRoutes are all that answer without a shelf's check of the token, and without the atlas's leader.
+// provedRoutes are all that take a token, but for operations and the repairs that most proxies check.
 func provedRoutes(h *harness) (lines []string) {
+	others := []string{"/v1/objects/{key}", "/v1/txn", "/v1/call/{procedure}", "/v1/atlas/recover", "/v1/proxies/{name}/confirm-disk"}
 	for _, r := range h.server.routes {
-		if r.method == http.MethodGet && r.scopes != public && r.pattern != "/v1/objects/{key}" {
-			lines = append(lines, "GET "+strings.NewReplacer("{", "", "}", "").Replace(r.pattern))
+		if r.scopes != public && !slices.Contains(others, r.pattern) {
+			lines = append(lines, r.method+" "+strings.NewReplacer("{", "", "}", "").Replace(r.pattern))
 		}
 	}
-	return append(lines, "PUT /v1/cuts/id", "POST /v1/restores/id/objects", "POST /v1/follow-ups/id/retry", "DELETE /v1/follow-ups/id")
+	return lines
 }
 
 func TestWithoutAProofAProxyTellsOnlyWhatAilsIt(t *testing.T) {
@@ -75,6 +76,8 @@ func TestWithoutAProofAProxyTellsOnlyWhatAilsIt(t *testing.T) {
 	}
 	h.expect(h.send("PUT /v1/objects/a", "1"), http.StatusOK, "")
 	h.expect(h.send("GET /v1/objects/a", ""), http.StatusOK, "")
+	h.fake.play(script{fail: object.NoProcedure})
+	h.expect(h.send("POST /v1/call/counter.absent", `{"read":["a"]}`), http.StatusServiceUnavailable, "too few proxies")
 }
 
 // The proof brings the atlas that a thawed proxy has missed.
