@@ -62,14 +62,22 @@ func TestTheStatusTellsOfFullMemoryAfterTheLastRefusal(t *testing.T) {
 	}
 	fill(200_000)
 	c.awaitWarning("memory", false)
-	fill(3_800)
+	// Logs count as memory too, and shrink. So the first refusal may be followed by room.
 	eventually(t, func() error {
-		status, err := api.Status(within(t))
-		if err == nil && len(status.Refusals) > 0 {
-			err = fmt.Errorf("still refusing: %+v", status.Refusals)
+		fill(3_800)
+		for {
+			status, err := api.Status(within(t))
+			switch {
+			case err != nil:
+				return err
+			case len(status.Refusals) > 0:
+				time.Sleep(500 * time.Millisecond)
+			case len(status.Warnings) == 0 || !status.Warnings[0].Refusing:
+				return fmt.Errorf("after the last refusal the warnings are %+v", status.Warnings)
+			default:
+				return nil
+			}
 		}
-		return err
 	})
-	c.awaitWarning("memory", true)
 	c.admin().types("status", 1, "refuse new objects")
 }
