@@ -22,6 +22,9 @@ The origin takes the later of that date and its own time. Either clock may be th
   The holder then dates that permit by right clocks. `TestAPermitFromAThawedQuorumCoversNoLaterRequest` shows it on 30 proxies. The model missed it with seven proxies, since an island that large is a majority there, and finds it with nine (`BREAK_PASS_END`).
 - *Chosen: the end is worked out by whoever earned the time, and travels with the permit.*
 
+A tester then set three voters' clocks 55 s ahead before their freeze, and got a stale answer for a true date. So the end now goes by the earlier of the shelf's time and the median of all groups at its holder.
+The atlas's known time would trust no clock at all, but it lags for hours after an outage, and every checkout would wait for a proof meanwhile. What is left is a holder most of whose groups are ahead, and a client that has its time from elsewhere.
+
 ## The proof, for a request without a date
 | Who is asked | Undated read, where a dated one takes 20 ms | Why, or why not |
 |---|---|---|

@@ -154,3 +154,14 @@ func TestAThawedMajoritySendsNoNewMessage(t *testing.T) {
 		t.Error("the old shelf has sent a new message")
 	}
 }
+
+// Their clocks are still ahead of the client's after the thaw, so by their own time its request comes well before the permit's end.
+func TestAThawedMajorityWhoseClocksWereAheadDoesNotServe(t *testing.T) {
+	m := newLostShelf(t, 6)
+	for _, voter := range m.voters[:3] {
+		voter.SetWallError(10 * time.Minute)
+	}
+	m.Advance(10 * time.Second)
+	m.recoverWhileStopped(m.voters[:3], m.voters[:3], (*Machine).FreezeAllClocks)
+	m.expectNoService()
+}

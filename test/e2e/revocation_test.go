@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -36,6 +37,15 @@ func twoRegionsWithoutTheAtlas(t *testing.T, c *cluster) (few, most []*dev.Proce
 	return few, most, names
 }
 
+// revokeDuringACut demands that the revocation is in force. Shelves that the cut has stranded keep it from being confirmed.
+func revokeDuringACut(t *testing.T, admin *client.Client, name string) {
+	t.Helper()
+	err := admin.RevokeToken(within(t), name)
+	if e, failed := errors.AsType[*client.Error](err); !failed || len(e.UnreachedShelves) == 0 {
+		check(t, err)
+	}
+}
+
 // Two regions of five are cut off from the others for some seconds. Meanwhile an admin's token is revoked,
 // and its thief then shows it to a proxy that has not heard of that.
 func TestARevokedAdminTokenRecoversNoAtlasThroughProxiesThatWereCutOff(t *testing.T) {
@@ -48,7 +58,7 @@ func TestARevokedAdminTokenRecoversNoAtlasThroughProxiesThatWereCutOff(t *testin
 	check(t, err)
 
 	check(t, c.Isolate(within(t), few...))
-	check(t, admin.RevokeToken(within(t), "stolen"))
+	revokeDuringACut(t, admin, "stolen")
 	if a := send(t, stolen.Secret, "GET", most[0].URL+"/v1/caller", ""); a.status != http.StatusUnauthorized {
 		t.Fatalf("the token has not been revoked: %+v", a)
 	}
@@ -137,7 +147,7 @@ func TestARevokedAdminTokenConfirmsNoDiskThroughProxiesThatWereCutOff(t *testing
 		t.Fatalf("while the token is valid: %+v", a)
 	}
 	check(t, c.Isolate(within(t), few...))
-	check(t, c.at(names...).RevokeToken(within(t), "stolen"))
+	revokeDuringACut(t, c.at(names...), "stolen")
 	if a := send(t, stolen.Secret, "POST", url, ""); a.status == http.StatusOK {
 		t.Errorf("the revoked token has confirmed a disk: %s", a.body)
 	}

@@ -27,6 +27,7 @@ type clockSync struct {
 
 func newClockSync(e *env.Env, own object.Millis) *clockSync {
 	epoch := replica.EpochOf(own, e.Now)
+	e.WallAtZero = epoch.At(0)
 	return &clockSync{env: e, early: epoch, late: epoch}
 }
 
@@ -53,6 +54,7 @@ func (c *clockSync) tick(groups []replica.Epoch, own object.Millis) {
 		return
 	}
 	c.early, c.late, c.knownAt, c.doubts = early, late, c.env.Now, 0
+	c.env.WallAtZero = early.At(0)
 }
 
 // mayLag reports whether a freeze may have put the time back, so that expired tokens seem valid. The first
