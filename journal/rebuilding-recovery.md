@@ -36,7 +36,7 @@ These were weighed on paper. Only the last of each group was built.
 The plan is loaded before it is shown, so the cut can be dropped while the operator reads.
 
 **A successor that fails** is thrown away, like any shelf that has never opened. One case is left. `recover-atlas` may lose the version that published it. If one of its voters is among the stopped, that one may have served,
-so the successor is recovered in its turn, and the report says `incomplete`. Half a plan must count for nothing there: its empty buckets would say that all other names were deleted.
+so the successor is recovered in its turn, and the report says `incomplete`. Its log counts only if it shows that the successor has served ([bug 411](bug-411-an-unpublished-plan-outranks-a-survivor.md)).
 
 ## Wrong guesses
 - *A record with more moves always refutes a copy.* A directory's updates carry no marker, so it may have heard of a move after the cut. That rule would have revived living objects. Only a record that points to a lost shelf counts.

@@ -416,3 +416,27 @@ func TestARestoreGivesUpOnASilentServiceAfterItsPatience(t *testing.T) {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	expectRun(t, "", []string{"restore", "s3://backups/items.jsonl", "--patience", "1s", "--url", service.URL}, 1, "i/o timeout")
 }
+
+func TestAReviewHoldsARecoveryThatHasBegunOrSaysThatItIsTooLate(t *testing.T) {
+	t.Setenv("FLETCH_TOKEN", "secret")
+	for _, published := range []bool{false, true} {
+		var held atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path {
+			case "/v1/shelves/7/recover":
+				held.Store(!published && r.URL.Query().Get("review") == "true" && r.URL.Query().Get("assume_stopped") == "false")
+				_, _ = w.Write([]byte("{}"))
+			case "/v1/shelves/7/recovery":
+				_ = json.NewEncoder(w).Encode(client.Recovery{Shelves: []client.LostShelf{{ID: 7}}, Successor: 9, AwaitsApproval: held.Load(), Done: !held.Load()})
+			default:
+				_ = json.NewEncoder(w).Encode(client.Status{})
+			}
+		}))
+		if args := []string{"recover", "7", "--review", "--url", server.URL}; published {
+			expectRun(t, "", args, 1, "too late for a review")
+		} else {
+			expectRun(t, "", args, 0, "PLAN 9", "fletch recover 7 --approve 9")
+		}
+		server.Close()
+	}
+}

@@ -50,6 +50,9 @@ func (w recoveryWatch) report(ctx context.Context, ids []uint32) error {
 			reported[r.Successor] = true
 			err = w.out.print(r, func(to io.Writer) { describeRecovery(to, &r) })
 		}
+		if err == nil && r.Done && w.reviews {
+			err = fmt.Errorf("it is too late for a review: the recovery of shelf %d has been published", id)
+		}
 		if err == nil && !r.Done && !w.reviews {
 			err = hinted(fmt.Errorf("nothing is revived until plan %d is approved", r.Successor), approval(&r))
 		}

@@ -22,7 +22,7 @@ type lossFence struct {
 	since time.Duration
 }
 
-// surveyLoss finds the best log of each lost shelf, by Raft's own rule, and all that the fence or the inputs still lack.
+// surveyLoss finds the best log of each lost shelf, and all that the fence or the inputs still lack.
 func surveyLoss(p *plan, lost []object.ShelfID) (sources []atlas.Source, missing *atlas.WaitingOn) {
 	missing = &atlas.WaitingOn{}
 	for _, id := range lost {
@@ -35,7 +35,7 @@ func surveyLoss(p *plan, lost []object.ShelfID) (sources []atlas.Source, missing
 				missing.Proxies = append(missing.Proxies, member)
 			case has.Index > 0:
 				frozen = frozen || slices.Contains(s.Constant, member)
-				if cmp.Or(cmp.Compare(has.Term, best.Term), cmp.Compare(has.Index, best.Index)) > 0 {
+				if has.Outranks(best) {
 					best = has
 				}
 			}

@@ -81,8 +81,12 @@ func (p recoveryPlanner) hiddenSuccessor() *atlas.Shelf {
 	return nil
 }
 
-// outdated reports whether a successor's inputs leave out a lost shelf, or can no longer be read.
+// outdated reports whether a successor's inputs leave out a lost shelf or a better log, or can no longer be read.
 func (p recoveryPlanner) outdated(successor *atlas.Shelf, lost []object.ShelfID) bool {
+	best, _ := surveyLoss(p.plan, lost)
+	if slices.ContainsFunc(best, func(now atlas.Source) bool { return now.Outranks(successor.Inputs.Source(now.Shelf)) }) {
+		return true
+	}
 	givenUp := func(source atlas.Source) bool {
 		return source.Survivor != 0 && !p.next.Awaits(p.next.Shelf(source.Shelf), source.Survivor)
 	}

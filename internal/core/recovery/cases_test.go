@@ -152,20 +152,43 @@ func TestOnlyAReclaimThatWasAppliedShowsADelete(t *testing.T) {
 func TestWhatASuccessorInDoubtHasLeft(t *testing.T) {
 	const leapt = 1 << 40
 	whole, half := atlas.RecoveryReport{Sources: []atlas.Source{{Shelf: 1}}, Through: key}, atlas.RecoveryReport{Through: beforeAllNames}
+	stub, givenUp := shelf.Revival{Objects: []*object.Object{{Key: key, Moves: leapt}}, Report: whole}, shelf.Revival{Buckets: bucket(leapt, nil), Report: whole}
+	unserved := func(plan shelf.Revival) *shelf.State { return replay(2, entry(shelf.Change{Revive: &plan})) }
 	for name, c := range map[string]struct {
-		left shelf.Revival
+		left *shelf.State
 		want string
 	}{
-		"a stub":                 {shelf.Revival{Objects: []*object.Object{{Key: key, Moves: leapt}}, Report: whole}, "lost"},
-		"a name it has given up": {shelf.Revival{Buckets: bucket(leapt, nil), Report: whole}, "lost"},
-		"half a plan":            {shelf.Revival{Buckets: bucket(leapt, nil), Report: half}, "revived"},
+		"a stub":                    {holding(2, stub), "lost"},
+		"a name it has given up":    {holding(2, givenUp), "lost"},
+		"a stub, before it served":  {unserved(stub), "revived"},
+		"no name, before it served": {unserved(givenUp), "revived"},
+		"half a plan":               {unserved(shelf.Revival{Buckets: bucket(leapt, nil), Report: half}), "revived"},
 	} {
 		f := newFixed()
 		f.Unreported = []object.ShelfID{2}
 		f.addSurvivor(holding(1, shelf.Revival{Objects: at(5)}))
-		f.addSurvivor(holding(2, c.left))
+		f.addSurvivor(c.left)
 		if got := fate(f.loadAtOnce()); got != c.want {
 			t.Errorf("%s: it is %s", name, got)
+		}
+	}
+}
+
+// Shelf 2 is a successor that was published, and whose only survivor had got half of the plan.
+func TestHalfAPlanKeepsItsObjectsAndDeniesNoOthers(t *testing.T) {
+	const leapt = 1 << 40
+	for _, inHalf := range []bool{true, false} {
+		half, elsewhere := shelf.Revival{Buckets: bucket(leapt, nil), Report: atlas.RecoveryReport{Through: key}}, shelf.Revival{}
+		if inHalf {
+			half.Objects = at(leapt)
+		} else {
+			elsewhere.Objects = at(leapt)
+		}
+		f := newFixed()
+		f.addSurvivor(holding(1, elsewhere))
+		f.addSurvivor(replay(2, entry(shelf.Change{Revive: &half})))
+		if got := fate(f.loadAtOnce()); got != "revived" {
+			t.Errorf("in that half: %t; it is %s", inHalf, got)
 		}
 	}
 }

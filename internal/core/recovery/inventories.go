@@ -64,14 +64,25 @@ func (k *Inventories) Freeze(group Group, applied *shelf.State) {
 			panic(fmt.Sprintf("recovery: an entry of shelf %d: %v", state.ID, err))
 		}
 	}
-	if state.Recovery.Reached() != "" && !state.Recovery.Complete() {
-		state = shelf.New(state.ID) // a successor with half a plan, whose buckets would seem to have given up the other names
-	}
+	state = withoutPlan(state, k.env.View.Shelf(state.ID).LostItsReport())
 	if len(unapplied) > 0 {
 		state.DistrustReclaims(applied)
 	}
 	source := atlas.Source{Shelf: state.ID, Survivor: k.env.Self, Term: term, Index: index}
 	k.frozen = append(k.frozen, frozen{shelf.NewInventory(state, true), source, group})
+}
+
+// withoutPlan takes out of a lost successor's draft what would mislead the next plan.
+func withoutPlan(state *shelf.State, inDoubt bool) *shelf.State {
+	switch served := len(state.Lanes) > 0; { // it fences the lost shelves as it opens
+	case state.Recovery.Reached() == "" || served:
+	case inDoubt:
+		// The log has only a plan, whose sources are being recovered again, perhaps from better survivors. Its counts have leapt, and would outrank theirs.
+		return shelf.New(state.ID)
+	case !state.Recovery.Complete():
+		clear(state.Buckets) // they would seem to have given up the names that the log has not reached
+	}
+	return state
 }
 
 // Survivors tells the controller what this proxy has of each lost shelf that it was a member of, which may be an empty log.

@@ -39,7 +39,11 @@ func (f *fixed) addLive(s *shelf.State) {
 }
 
 func (f *fixed) addSurvivor(applied *shelf.State, unapplied ...[]byte) {
-	kept := NewInventories(&env.Env{Self: 1})
+	a := &atlas.Atlas{Shelves: make([]atlas.Shelf, successor)}
+	for _, id := range f.Unreported {
+		a.Shelf(id).Recovery = &atlas.RecoveryReport{}
+	}
+	kept := NewInventories(&env.Env{Self: 1, View: &atlas.View{Atlas: a}})
 	kept.Freeze(tail(unapplied), applied)
 	f.Sources = append(f.Sources, kept.frozen[0].source)
 	f.inventories[applied.ID] = kept.frozen[0].Inventory

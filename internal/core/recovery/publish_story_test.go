@@ -317,3 +317,59 @@ func TestASuccessorIsInDoubtIfTheAtlasIsRecoveredWithoutOneOfItsVoters(t *testin
 		})
 	}
 }
+
+// Bug 411. The plan's counts have leapt, and would outrank those of any survivor.
+func TestAPlanThatHasNeverServedDoesNotOutrankABetterSurvivor(t *testing.T) {
+	l := newLoss(t, 4, 10)
+	l.giveUp(true)
+	first := l.awaitPlan()
+	dead := l.votersOf(first)[0]
+	dead.Kill()
+	stall := story.Intercept(l.Stage, func(sent story.Sent[*replica.Message]) bool { return sent.Message.Group == 0 })
+	l.Advance(5 * time.Second)
+	l.voters[1].Restart()
+	l.Advance(5 * time.Second)
+	stopped := slices.DeleteFunc(l.Names(l.Atlas().Shelf(l.lost).Former), func(name string) bool { return name == l.voters[1].Name })
+	if v := l.RecoverAtlas(far, append(stopped, dead.Name)...); v.Status != object.Succeeded || !v.Atlas.IsLost(first) {
+		t.Fatalf("the successor is not in doubt: %s", v.Detail)
+	}
+	stall.End()
+	l.approve(l.awaitPlan())
+	l.mustEndWith("2")
+}
+
+// Bug 412. One that is leaving never counts as up.
+func TestABetterSurvivorThatIsLeavingReplacesAPlan(t *testing.T) {
+	l := newLoss(t, 4, 10)
+	l.giveUp(true)
+	first := l.awaitPlan()
+	l.Command(far, atlas.Command{Leave: []string{l.voters[1].Name}})
+	l.voters[1].Restart()
+	l.until("another successor", func() bool { return l.successor().ID != first })
+	l.approve(l.awaitPlan())
+	l.mustEndWith("2")
+}
+
+// Bug 348, once there is a plan. The voter is seen to be up, and fails again before its freeze is on disk.
+func TestAVoterThatReturnsHoldsAPlanUpUntilItHasToldItsLog(t *testing.T) {
+	l := newLoss(t, 4, 10)
+	l.giveUp(true)
+	first, late := l.awaitPlan(), l.voters[1]
+	hush := story.Watch(l.Stage, func(sent story.Sent[*atlas.Report]) bool {
+		if sent.From == late {
+			sent.Message.Survivors = nil
+		}
+		return false
+	})
+	late.Restart()
+	l.until("its return", func() bool { return l.Atlas().Proxy(late.ID()).State == atlas.Up })
+	late.Crash()
+	hush.End()
+	l.Advance(30 * time.Second)
+	if l.approve(first) != object.Invalid {
+		t.Fatal("the plan is published without it")
+	}
+	late.Restart()
+	l.approve(l.awaitPlan())
+	l.mustEndWith("2")
+}
