@@ -43,7 +43,7 @@ func (l *lease) renew(comment string) bool {
 	passed := age - l.age
 	l.age = age
 	l.at = l.at.Add(min(passed+passed/1000, time.Since(l.at)))
-	l.late = hasEnd && time.Since(l.at) > lateBy
+	l.late = time.Since(l.at) > lateBy
 	l.ends = l.at.Add(end - age)
 	return true
 }

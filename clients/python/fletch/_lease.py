@@ -31,7 +31,7 @@ class Lease:
         now, age, end = time.monotonic(), int(heartbeat[1]) / 1000, heartbeat[2]
         self._at = min(self._at + (age - self._age) * 1.001, now)
         self._age = age
-        self.late = end is not None and now - self._at > LATE_BY
+        self.late = now - self._at > LATE_BY
         self._ends = self._at + (SILENCE if end is None else int(end) / 1000 - age)
         return True
 

@@ -27,7 +27,7 @@ export class Lease {
     const now = performance.now();
     this.#at = Math.min(this.#at + (Number(age) - this.#ageMs) * 1.001, now);
     this.#ageMs = Number(age);
-    this.late = end !== undefined && now - this.#at > lateByMs;
+    this.late = now - this.#at > lateByMs;
     this.#ends = this.#at + (end === undefined ? silenceMs : Number(end) - this.#ageMs);
     return true;
   }
