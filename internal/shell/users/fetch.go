@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 const (
@@ -64,7 +65,7 @@ func get(ctx context.Context, address string) ([]byte, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s answered %s", request.URL.Redacted(), response.Status)
 	}
-	return io.ReadAll(io.LimitReader(response.Body, maxDocument))
+	return io.ReadAll(io.LimitReader(plaintext.NewReader(response.Body), maxDocument))
 }
 
 // FetchKeys is ReadKeys for the JWK set at a URL, or that the OpenID configuration at a URL names.

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/go-jose/go-jose/v4"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	standin "github.com/halden-market/fletch/internal/dev/issuer"
+	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
 )
 
 type members = map[string]any
@@ -167,4 +169,28 @@ func TestAnRSAKeyWithoutAnAlgorithmAcceptsBothPaddings(t *testing.T) {
 	for _, algorithm := range rsaAlgorithms {
 		c.expect(algorithm, token(posing(k, algorithm, k.Key.(crypto.Signer)), nil), "")
 	}
+}
+
+// An issuer's documents may be static files, which a web server sends as they were saved.
+func TestAnIssuersDocumentsAreReadHoweverTheyWereSaved(t *testing.T) {
+	var configurationFile, keysFile atomic.Value
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		file := &keysFile
+		if r.URL.Path == configurationPath {
+			file = &configurationFile
+		}
+		http.ServeFile(w, r, file.Load().(string))
+	}))
+	defer server.Close()
+	set := standin.Publish(must(standin.NewKey("EdDSA")))
+	want := must(ReadKeys(set)).Stored
+	saved.Each(t, "configuration", fmt.Sprintf(`{"issuer":%q,"jwks_uri":"%[1]s/keys"}`, server.URL), func(t *testing.T, path string) {
+		configurationFile.Store(path)
+		saved.Each(t, "keys", string(set), func(t *testing.T, path string) {
+			keysFile.Store(path)
+			if got, err := FetchKeys(t.Context(), configurationURL(server.URL), nil); err != nil || string(got.Stored) != string(want) {
+				t.Errorf("the keys are %s (%v)", got.Stored, err)
+			}
+		})
+	})
 }
