@@ -72,3 +72,14 @@ func TestAnAnswerThatLeavesChunksUnreadSaysThatItIsTheLast(t *testing.T) {
 		t.Error("it has no Connection: close")
 	}
 }
+
+// HAProxy's "option httpchk /readyz" asks with OPTIONS, in HTTP/1.0.
+func TestAHealthCheckMayAskWithOptions(t *testing.T) {
+	h := start(t, Config{})
+	for _, path := range []string{"/healthz", "/readyz"} {
+		h.expect(h.dial(t).say("OPTIONS "+path+" HTTP/1.0\r\n\r\n").reply(), 200, `{"ok":true}`)
+	}
+	h.expect(h.send("OPTIONS /v1/objects/a", ""), 405, "")
+	h.play(script{diverts: true})
+	h.expect(h.dial(t).say("OPTIONS /readyz HTTP/1.0\r\n\r\n").reply(), 503, "not ready")
+}
