@@ -84,3 +84,25 @@ func TestAWatchOutlastsAFailureOfItsTokenSource(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenThatWasReadFromAFileIsTrimmed(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Bearer good" {
+			fail(401, client.Refused, "unauthorized")(w, r)
+			return
+		}
+		succeed(w, r)
+	}))
+	defer server.Close()
+	const saved = "\ufeffgood\r\n"
+	for _, config := range []client.Config{{Token: saved}, {TokenSource: func(context.Context) (string, error) { return saved, nil }}} {
+		config.URLs, config.Timeout = []string{server.URL}, 5*time.Second
+		c, err := client.New(config)
+		if err == nil {
+			_, err = c.Get(t.Context(), "k")
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -156,6 +156,12 @@ class Retries(Case):
         self.assertNotIsInstance(caught.exception, Rejected)
         self.assertEqual(len(proxy.requests), 3)
 
+    def test_a_token_that_was_read_from_a_file_is_trimmed(self):
+        for token in "\ufeffgood\r\n", lambda: "good\n":
+            proxy = self.proxy(stored)
+            self.assertEqual(self.client(proxy, token=token).put("k", 1), 7)
+            self.assertEqual([headers["Authorization"] for _, headers in proxy.requests], ["Bearer good"])
+
     def test_a_refused_token_is_renewed_once(self):
         unauthorized = problem(401, "refused", "unauthorized")
         proxy = self.proxy(unauthorized, stored, unauthorized)

@@ -56,3 +56,10 @@ test("a watch outlasts a failure of its token source, and ends once a proxy refu
     for await (const event of client.watch(["k"])) assert.equal(event.type, "stale");
   }, { status: 401 });
 });
+
+test("a token that was read from a file is trimmed", async (t) => {
+  for (const token of ["\ufeffgood\r\n", async () => "\ufeffgood\r\n"]) {
+    const { client } = await clientWith(t, token);
+    assert.equal(await client.put("k", 1), 7);
+  }
+});

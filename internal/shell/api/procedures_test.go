@@ -1,6 +1,7 @@
 package api
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
+	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
 )
 
 func TestAModuleIsListedShownRolledBackAndRemoved(t *testing.T) {
@@ -163,5 +165,20 @@ func TestAModuleThatAnOldProxyCouldNotCompileWaitsForTheClusterVersion(t *testin
 	raise(2)
 	for _, source := range sources {
 		h.expect(h.send("PUT /v1/procedures/m", source, "Content-Type: text/plain"), 200, "")
+	}
+}
+
+func TestAModuleIsDeployedHoweverItWasSaved(t *testing.T) {
+	for _, source := range []string{"def f(objects, args): return 'Zoë'", "-- m.star --\nload('a.star', 'x')\ndef f(objects, args): return x\n-- a.star --\nx = 'Zoë'"} {
+		saved.Each(t, "m.star", source, func(t *testing.T, path string) {
+			h := start(t, Config{})
+			next := h.Atlas().Edit()
+			next.Format = format.At(2)
+			h.atlas.Store(next)
+			file, err := os.ReadFile(path)
+			must(t, err)
+			h.expect(h.send("PUT /v1/procedures/m", string(file), "Content-Type: text/plain"), 200, `"version":1`)
+			h.expect(h.send("GET /v1/procedures/m", ""), 200, "Zoë")
+		})
 	}
 }

@@ -19,6 +19,12 @@ func decoder() transform.Transformer { return unicode.BOMOverride(transform.Nop)
 // NewReader yields the text of r as UTF-8, without a byte order mark.
 func NewReader(r io.Reader) io.Reader { return transform.NewReader(r, decoder()) }
 
+// Decode is NewReader for bytes that have been read already.
+func Decode(saved string) string {
+	text, _, _ := transform.String(decoder(), saved) // these decoders never fail
+	return text
+}
+
 // ReadFile is os.ReadFile for text.
 func ReadFile(path string) ([]byte, error) {
 	saved, err := os.ReadFile(path)
@@ -54,7 +60,4 @@ func TrimEnvironment(prefixes ...string) {
 }
 
 // Trim returns a value without a byte order mark, and without white space around it.
-func Trim(value string) string {
-	text, _, _ := transform.String(decoder(), value) // these decoders never fail
-	return strings.TrimSpace(text)
-}
+func Trim(value string) string { return strings.TrimSpace(Decode(value)) }

@@ -16,16 +16,18 @@ import (
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 	clocks "github.com/halden-market/fletch/internal/shell/clock"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 func (s *Handlers) Deploy(x *Request) *problem.Problem {
 	name := x.Name()
-	source, p := x.Envelope.Body(procedure.MaxSourceBytes)
+	body, p := x.Envelope.Body(procedure.MaxSourceBytes)
 	if p != nil {
 		return p
 	}
-	x.spec = source
-	compiled, err := CheckModule(name, string(source))
+	x.spec = body
+	source := plaintext.Decode(string(body))
+	compiled, err := CheckModule(name, source)
 	// The other modules may have changed since a first attempt took effect.
 	if set := s.rules.Current(); err == nil && !x.repeatsSuccess(set.Atlas) {
 		err = cmp.Or(compiled.CheckVersion(set.Atlas.Format.InUse), compiled.CheckTargets(set.ProceduresOf))
@@ -33,7 +35,7 @@ func (s *Handlers) Deploy(x *Request) *problem.Problem {
 	if err != nil {
 		return problem.Invalid.Because("%v", err)
 	}
-	return s.setSource(x, &atlas.Module{Name: name, Source: string(source)}, "deploy")
+	return s.setSource(x, &atlas.Module{Name: name, Source: source}, "deploy")
 }
 
 // RollBack needs the version to be named. If it meant "the one before", a retry would undo it.
