@@ -176,7 +176,8 @@ func joinsAroundRecovery(r *Run, early bool) {
 	}
 	r.sleep(12 * time.Second)
 	after, _ := via.Status()
-	r.need(len(after.Proxies) >= 4 && slices.ContainsFunc(after.Shelves, func(s rig.Shelf) bool { return s.Stranded }), "no shelf is stranded")
+	r.need(len(after.Proxies) == len(c.All())-len(dead), "not all newcomers have joined")
+	r.need(slices.ContainsFunc(after.Shelves, func(s rig.Shelf) bool { return s.Stranded }), "no shelf is stranded")
 	for _, was := range status.Shelves {
 		if len(c.awakeVoters(was)) >= 3 {
 			continue // it has a leader, and may get other voters
