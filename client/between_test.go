@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/client/allot"
 )
 
 // say answers with a body, in which HOST stands for the address that was dialled.
@@ -50,7 +49,7 @@ func TestARefusalIsBelievedOnlyIfItIsTrueOfEveryCopy(t *testing.T) {
 func TestATokenIsRenewedAfterARefusalInDoubtWhichStaysInDoubt(t *testing.T) {
 	inDoubt := say(401, `{"outcome":"unknown","code":"unauthorized"}`)
 	for want, second := range map[client.Outcome]step{"": succeed, client.Unknown: forbid} {
-		c, err := client.New(client.Config{
+		c, err := client.NewInformed(client.Config{
 			URLs: newFleet(t, time.Hour, []step{inDoubt, second}).urls, Token: "old",
 			TokenSource: func(context.Context) (string, error) { return "new", nil },
 		})
@@ -167,34 +166,5 @@ func TestASuccessThroughAThawedProxyDoesNotSetTheDateBack(t *testing.T) {
 	}
 	if date < told {
 		t.Errorf("told %d, and then an older time, it sent %d", told, date)
-	}
-}
-
-func TestIDsHaveTheEpochAndOnlyAFreshOwnOneIsRenewed(t *testing.T) {
-	const epoch = "18446744073709551615"
-	oldEpoch := say(410, `{"outcome":"unknown","code":"old_epoch"}`, "Fletch-Epoch", epoch)
-	late := func(w http.ResponseWriter, r *http.Request) {
-		time.Sleep(2 * time.Second)
-		oldEpoch(w, r)
-	}
-	for name, c := range map[string]struct {
-		first    step
-		id       string
-		attempts int
-	}{"its own": {oldEpoch, "", 2}, "a given one": {oldEpoch, client.NewID(), 1}, "an old one": {late, "", 1}} {
-		f := newFleet(t, time.Hour, []step{c.first, succeed})
-		_, err := f.Put(t.Context(), "k", 1, client.WithID(c.id))
-		if requests, _ := f.seen(); len(requests) != c.attempts || (err == nil) != (c.attempts == 2) || strings.Contains(requests[0].id, ".") {
-			t.Errorf("%s: %v after %+v", name, err, requests)
-		}
-		if _, err := (allot.Buyer{Client: f.Client, Cart: "cart/7@sydney"}).Hold(t.Context(), "event/0/block/1@osaka", 1); err != nil {
-			t.Fatal(err)
-		}
-		requests, _ := f.seen()
-		for _, r := range requests[1:] {
-			if !strings.HasSuffix(r.id, "."+epoch) {
-				t.Errorf("%s: a later ID is %s", name, r.id)
-			}
-		}
 	}
 }

@@ -92,7 +92,7 @@ func newFleet(t *testing.T, hedgeAfter time.Duration, scripts ...[]step) *fleet 
 	}
 	f.urls = config.URLs
 	var err error
-	if f.Client, err = client.New(config); err != nil {
+	if f.Client, err = client.NewInformed(config); err != nil {
 		t.Fatal(err)
 	}
 	return f
@@ -236,7 +236,7 @@ func TestADirectClientGoesToAHolderThatItKnowsWhileThatAnswers(t *testing.T) {
 		succeed(w, r)
 	}
 	f := newFleet(t, time.Hour, []step{name}, []step{name, unavailable})
-	c, err := client.New(client.Config{URLs: f.urls, Token: "t", Direct: true})
+	c, err := client.NewInformed(client.Config{URLs: f.urls, Token: "t", Direct: true})
 	if err != nil {
 		t.Fatal(err)
 	}

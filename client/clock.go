@@ -26,7 +26,7 @@ func (c *Client) send(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.epoch.learn(resp)
+	c.epoch.learn(req, resp)
 	if told, err := strconv.ParseInt(resp.Header.Get("Fletch-Time"), 10, 64); err == nil {
 		clockOffset.Store(min(max(clockOffset.Load(), told-time.Now().UnixMilli()), told-sent))
 	}

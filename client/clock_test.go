@@ -25,7 +25,7 @@ func TestADeviceWhoseClockIsWrongDatesItsIDsByTheClusters(t *testing.T) {
 		succeed(w, r)
 	}))
 	defer server.Close()
-	c, err := client.New(client.Config{URLs: []string{server.URL}, Token: "t"})
+	c, err := client.NewInformed(client.Config{URLs: []string{server.URL}, Token: "t"})
 	if err != nil {
 		t.Fatal(err)
 	}

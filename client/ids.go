@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -19,35 +22,57 @@ func NewID() string {
 }
 
 // NewID makes an operation ID. A caller that must survive its own crash stores one before it writes, and
-// passes it WithID. It has the epoch of the cluster's last answer, so a new client should first read something.
+// passes it WithID. It has the epoch of the cluster's last answer, so call LearnEpoch first.
 func (c *Client) NewID() string { return NewID() + c.epoch.suffix() }
+
+// LearnEpoch asks a proxy for the cluster's epoch, unless one has answered in the last ten seconds.
+// A write without an ID does so by itself. Its error is always Refused.
+func (c *Client) LearnEpoch(ctx context.Context) error {
+	if c.epoch.fresh() {
+		return nil
+	}
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/caller"}, new(verbatim))
+	if e, failed := errors.AsType[*Error](err); failed && (e.Status == http.StatusForbidden || e.Status == http.StatusNotFound) {
+		return nil // a gateway that passes only some routes may still pass the write
+	}
+	return err
+}
+
+// epochFreshFor only decides when to ask again. A wrong clock can cost a read or a 410, but runs nothing twice.
+const epochFreshFor = 10 * time.Second
 
 // epoch tells on which side of the cluster's recoveries an ID was made. It is the last that was
 // heard, and not the highest, since a cluster may be replaced by one with a lower.
-type epoch struct{ text atomic.Pointer[string] }
+//
+// It is learned before an ID is made, and no ID is ever replaced. A 410 for an old epoch looks the same whether the ID is new,
+// or a copy of it ran before the recovery. Balancers and browsers send copies unseen, and no clock shows that its machine was frozen.
+type epoch struct{ last atomic.Pointer[toldEpoch] }
 
-func (e *epoch) learn(resp *http.Response) {
-	if told := resp.Header.Get("Fletch-Epoch"); told != "" {
-		e.text.Store(&told)
+type toldEpoch struct {
+	suffix string
+	at     time.Time
+}
+
+// learn takes a success without an epoch for a sign that there is none, as before cluster version 2.
+func (e *epoch) learn(req *http.Request, resp *http.Response) {
+	switch told := resp.Header.Get("Fletch-Epoch"); {
+	case told == "0":
+		e.last.Store(&toldEpoch{"", time.Now()})
+	case told != "":
+		e.last.Store(&toldEpoch{"." + told, time.Now()})
+	case resp.StatusCode == http.StatusOK && strings.Contains(req.URL.Path, "/v1/"):
+		e.last.Store(&toldEpoch{e.suffix(), time.Now()})
 	}
+}
+
+func (e *epoch) fresh() bool {
+	last := e.last.Load()
+	return last != nil && sinceByBothClocks(last.at) < epochFreshFor
 }
 
 func (e *epoch) suffix() string {
-	if text := e.text.Load(); text != nil && *text != "0" {
-		return "." + *text
+	if last := e.last.Load(); last != nil {
+		return last.suffix
 	}
 	return ""
-}
-
-// renewWithin is the age up to which an ID cannot have run before a recovery that has ended: a lost shelf has
-// stopped for longer than that before anything of it is revived.
-const renewWithin = 2 * time.Second
-
-// renewID gives a write another ID, if the client has just made its own in an epoch that turns out to be over.
-func (c *Client) renewID(r *request, failed *Error) bool {
-	if failed.Code != "old_epoch" || r.idMadeAt.IsZero() || sinceByBothClocks(r.idMadeAt) >= renewWithin {
-		return false
-	}
-	r.id, r.idMadeAt = c.NewID(), time.Time{}
-	return true
 }

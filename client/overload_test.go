@@ -30,7 +30,7 @@ func (s inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
 // withProxies runs a test with a client of the proxies a and b.
 func withProxies(t *testing.T, answer step, test func(*testing.T, *client.Client)) {
 	synctest.Test(t, func(t *testing.T) {
-		c, err := client.New(client.Config{URLs: []string{"http://a", "http://b"}, Token: "t", Transport: inMemory(answer)})
+		c, err := client.NewInformed(client.Config{URLs: []string{"http://a", "http://b"}, Token: "t", Transport: inMemory(answer)})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -48,6 +48,9 @@ func TestAnOperationReturnsAtItsTurnToTheProxyThatGaveIt(t *testing.T) {
 	var asked []string
 	var times []time.Time
 	withProxies(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet { // for the epoch, after a pause
+			return
+		}
 		asked, times = append(asked, r.URL.Host), append(times, time.Now())
 		[]step{unavailable, func(w http.ResponseWriter, _ *http.Request) { giveTurn(w, 7) }, succeed}[min(len(asked)-1, 2)](w, r)
 	}, func(t *testing.T, c *client.Client) {
@@ -256,7 +259,7 @@ func TestHoldingBackSparesRefusalsAndCostsNoAnswers(t *testing.T) {
 			for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(gap / time.Duration(times)) {
 				c := c
 				if !shared {
-					c, _ = client.New(client.Config{URLs: []string{"http://a"}, Token: "t", Transport: inMemory(holder)})
+					c, _ = client.NewInformed(client.Config{URLs: []string{"http://a"}, Token: "t", Transport: inMemory(holder)})
 				}
 				all.Go(func() { _, _ = c.Put(t.Context(), "k", 1) })
 			}

@@ -28,7 +28,7 @@ func (silentRegion) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestALargeWriteGetsPastASilentRegion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		urls := []string{"http://silent1", "http://silent2", "http://silent3", "http://silent4", "http://silent5", "http://up"}
-		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: silentRegion{}})
+		c, err := client.NewInformed(client.Config{URLs: urls, Token: "t", Transport: silentRegion{}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -52,7 +52,7 @@ func (stuckRegion) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestALargeWriteGetsPastARegionThatOnlySeemsHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		urls := []string{"http://silent1", "http://silent2", "http://silent3", "http://silent4", "http://silent5", "http://up"}
-		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: stuckRegion{}})
+		c, err := client.NewInformed(client.Config{URLs: urls, Token: "t", Transport: stuckRegion{}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -65,7 +65,7 @@ func TestALargeWriteGetsPastARegionThatOnlySeemsHealthy(t *testing.T) {
 func TestAWriteGetsPastSixSilentProxies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		urls := []string{"http://silent1", "http://silent2", "http://silent3", "http://silent4", "http://silent5", "http://silent6", "http://up"}
-		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: silentRegion{}})
+		c, err := client.NewInformed(client.Config{URLs: urls, Token: "t", Transport: silentRegion{}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -93,7 +93,7 @@ func (b behindSilence) client(t *testing.T, timeout time.Duration) *client.Clien
 	for i := range b.silent {
 		urls = append(urls, fmt.Sprint("http://silent", i))
 	}
-	c, err := client.New(client.Config{URLs: append(urls, "http://up"), Token: "t", Transport: b, Timeout: timeout})
+	c, err := client.NewInformed(client.Config{URLs: append(urls, "http://up"), Token: "t", Transport: b, Timeout: timeout})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -130,7 +130,7 @@ func TestProxiesThatAnswerOthersGetOnlyThreeCopies(t *testing.T) {
 			}
 			unavailable(w, r)
 		}
-		c, err := client.New(client.Config{URLs: strings.Fields("http://a http://b http://c http://d http://e"), Token: "t", Transport: inMemory(busy), Timeout: 10 * time.Second})
+		c, err := client.NewInformed(client.Config{URLs: strings.Fields("http://a http://b http://c http://d http://e"), Token: "t", Transport: inMemory(busy), Timeout: 10 * time.Second})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -181,7 +181,7 @@ func TestAWatchThatWasServedBeginsAgainWithTheNearestProxy(t *testing.T) {
 			asked += r.URL.Host
 			_, _ = fmt.Fprintf(w, "event: object\ndata: {\"key\":\"k\",\"version\":%d}\n\n", len(asked))
 		}
-		c, err := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c"}, Token: "t", Transport: inMemory(serve)})
+		c, err := client.NewInformed(client.Config{URLs: []string{"http://a", "http://b", "http://c"}, Token: "t", Transport: inMemory(serve)})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -222,7 +222,7 @@ func TestARequestReturnsToAProxyThatFailedAtOnceBeforeItHasTriedAllSilentOnes(t 
 			for i := range 9 {
 				urls = append(urls, fmt.Sprint("http://silent", i))
 			}
-			c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: restarting(time.Now().Add(2 * time.Second)), Timeout: timeout})
+			c, err := client.NewInformed(client.Config{URLs: urls, Token: "t", Transport: restarting(time.Now().Add(2 * time.Second)), Timeout: timeout})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -248,7 +248,7 @@ func TestProxiesThatFailSoonDoNotHideTheRest(t *testing.T) {
 			unavailable(w, r)
 		}
 		urls := strings.Fields("http://a http://b http://c http://d http://e http://f http://g http://up")
-		c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: inMemory(answer)})
+		c, err := client.NewInformed(client.Config{URLs: urls, Token: "t", Transport: inMemory(answer)})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -323,7 +323,7 @@ func (s *streams) watch(t *testing.T, hosts string) (longest time.Duration, stat
 	for i, host := range strings.Fields(hosts) {
 		urls = append(urls, fmt.Sprintf("http://%s/%d", host, i))
 	}
-	c, err := client.New(client.Config{URLs: urls, Token: "t", Transport: s})
+	c, err := client.NewInformed(client.Config{URLs: urls, Token: "t", Transport: s})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -25,7 +25,7 @@ func TestOneUnansweredRequestForATokenDoesNotStopAClientForEver(t *testing.T) {
 	defer server.Close()
 	var asked atomic.Int32
 	hanging := make(chan struct{})
-	c, err := client.New(client.Config{URLs: []string{server.URL}, Timeout: time.Second, TokenSource: func(ctx context.Context) (string, error) {
+	c, err := client.NewInformed(client.Config{URLs: []string{server.URL}, Timeout: time.Second, TokenSource: func(ctx context.Context) (string, error) {
 		switch asked.Add(1) {
 		case 1:
 			return "expired", nil
@@ -65,7 +65,7 @@ func TestAWatchOutlastsAFailureOfItsTokenSource(t *testing.T) {
 	}))
 	defer server.Close()
 	answers := []string{"expired", "", "fresh"}
-	c, err := client.New(client.Config{URLs: []string{server.URL}, TokenSource: func(context.Context) (token string, err error) {
+	c, err := client.NewInformed(client.Config{URLs: []string{server.URL}, TokenSource: func(context.Context) (token string, err error) {
 		token, answers = answers[0], answers[1:]
 		if token == "" {
 			err = errors.New("the login service is restarting")

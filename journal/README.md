@@ -75,6 +75,7 @@ These three were written after the fact.
 | [epochs](epochs.md) | how an operation ID tells on which side of a recovery it was made |
 | [resent writes](bug-350-resent-write-called-refused.md) | when a refusal is true of every copy of a request |
 | [cleaned paths](bug-351-cleaned-path-used-another-key.md) | why keys go in the query, and a request repeats its target |
+| [renewed IDs](bug-356-an-id-renewed-by-the-clock.md) | why a client learns the epoch before it makes an ID, and never replaces one |
 | [respelt retries](bug-353-respelt-retry.md) | how a receipt knows a retry in any spelling of its JSON |
 | [dated-requests](dated-requests.md) | how a client's clock exposes a majority that was frozen through its recovery, and the proof for clients that send none |
 | [revocations-in-the-log](revocations-in-the-log.md) | why every shelf logs a revocation before it is confirmed |

@@ -13,4 +13,4 @@ In a story, a call of the new epoch ran on a live shelf. Its first object then w
 
 **Tests.** `TestAnIDThatRanWhileTheFenceWasClosingDoesNotRunAgain`, `TestANewIDRunsAtOnceOnAnObjectWhoseArchiveWasLost`.
 
-**Cost.** An ID that was made during a recovery gets 410 on recovered keys. A client learns the new epoch from its next answer, and Fletch's clients then make a fresh ID anew by themselves.
+**Cost.** An ID that was made during a recovery gets 410 on recovered keys. A client learns the new epoch from its next answer. Fletch's clients at first replaced a young ID by themselves, which was [bug 356](bug-356-an-id-renewed-by-the-clock.md).

@@ -171,6 +171,9 @@ func TestFailuresHaveHints(t *testing.T) {
 // An unset variable in a script must not make a token for every key.
 func TestAnOverloadedCommandSaysWhenToTryAgain(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/caller" { // for the epoch
+			return
+		}
 		w.Header().Set("Retry-After", "20")
 		w.WriteHeader(http.StatusTooManyRequests)
 		_, _ = w.Write([]byte(`{"outcome":"refused","sure_for":"*","code":"overloaded","detail":"at priority ` + r.Header.Get("Fletch-Priority") + `"}`))
@@ -363,6 +366,9 @@ func TestARemovalThatFindsNoSuchNameHasRemovedNothing(t *testing.T) {
 
 func TestAVersionIsDecimal(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/caller" { // for the epoch
+			return
+		}
 		w.WriteHeader(http.StatusBadRequest)
 		_ = json.NewEncoder(w).Encode(map[string]string{
 			"outcome": "refused", "sure_for": "*", "code": "invalid", "detail": "asked for " + strings.Trim(r.Header.Get("If-Match"), `"`) + r.URL.RawQuery,

@@ -28,6 +28,8 @@ func (l *sharedLink) RoundTrip(r *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 		body = rest
+	} else if r.URL.Path == "/v1/caller" { // a small answer, for the epoch
+		body = rest
 	}
 	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: io.NopCloser(body)}, nil
 }

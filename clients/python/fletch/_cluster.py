@@ -7,6 +7,7 @@ import uuid
 from . import _clock
 
 RECKON_FOR = 600.0  # how long a told time is counted from. An attempt without a date waits for fresh proof
+EPOCH_FRESH_FOR = 10.0  # only decides when to ask again. A wrong clock can cost a read or a 410, but runs nothing twice
 FLOOR_SLACK_MS = 250  # an answer that is only so far behind the floor replaces it, so that the floor stays fresh
 
 
@@ -40,12 +41,21 @@ class Cluster:
 
     def __init__(self) -> None:
         self._epoch = "0"  # the last that was heard, and not the highest, since a cluster may be replaced by one with a lower
+        self._epoch_heard: Moment | None = None
         # The time in the last operation's success, and when that was sent. Counting from then errs late, which only costs time.
         self._told: tuple[int, Moment] | None = None
         # That answer may have come through a thawed proxy. So no date is before this: the latest time that was told, and when it was heard.
         self._floor: tuple[int, Moment] | None = None
 
+    @property
+    def knows_epoch(self) -> bool:
+        return self._epoch_heard is not None and self._epoch_heard.elapsed < EPOCH_FRESH_FOR
+
     def new_id(self) -> str:
+        """No ID is ever replaced. A 410 for an old epoch looks the same whether the ID is new, or a copy of it ran before the recovery.
+
+        Balancers send copies unseen, and no clock shows that its machine was frozen.
+        """
         return new_id() if self._epoch == "0" else f"{new_id()}.{self._epoch}"
 
     def send(
@@ -62,6 +72,8 @@ class Cluster:
         response = connection.getresponse()
         _clock.cluster.learn(response, sent_ms)
         self._epoch = response.getheader("Fletch-Epoch") or self._epoch
+        if response.getheader("Fletch-Epoch") or response.status == 200:  # a success without one shows that there is none, as before cluster version 2
+            self._epoch_heard = Moment()
         if operation and response.status == 200 and (time_ms := response.getheader("Fletch-Time", "")).isdecimal():
             self._told = int(time_ms), sent
             if int(time_ms) + FLOOR_SLACK_MS >= _reckon(self._floor):

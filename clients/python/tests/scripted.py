@@ -6,6 +6,7 @@ import threading
 import time
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
 from fletch import Client
 
@@ -89,4 +90,6 @@ class Case(unittest.TestCase):
         return f"http://127.0.0.1:{sock.getsockname()[1]}"
 
     def client(self, *proxies, token="secret", **options):
+        """It has just heard the epoch, so that a test of a write's attempts sees no read before them."""
+        self.enterContext(mock.patch("fletch._cluster.Cluster.knows_epoch", True))
         return self.enterContext(Client([getattr(proxy, "url", proxy) for proxy in proxies], token, **options))

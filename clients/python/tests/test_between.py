@@ -4,7 +4,7 @@ import itertools
 import time
 from unittest import mock
 
-from fletch import FletchError, Refused, Unknown, new_id
+from fletch import Refused, Unknown
 from fletch._clock import Clock
 
 from .scripted import Case, answer, problem, stored
@@ -69,17 +69,3 @@ class Between(Case):
         for _ in range(4):
             client.get("k")
         self.assertGreaterEqual(int(proxy.requests[3][1]["Fletch-Sent"]), told)
-
-    def test_ids_have_the_epoch_and_only_a_fresh_one_of_the_clients_own_is_renewed(self):
-        epoch = "18446744073709551615"
-        old_epoch = answer(410, {"outcome": "unknown", "code": "old_epoch"}, Fletch_Epoch=epoch)
-        proxy = self.proxy(old_epoch, stored)
-        client = self.client(proxy)
-        client.put("k", 1)
-        client.put("k", 1, id=client.new_id())
-        self.assertEqual([headers["Idempotency-Key"][36:] for _, headers in proxy.requests], ["", f".{epoch}", f".{epoch}"])
-
-        self.assertRaises(Unknown, self.client(self.proxy(old_epoch, stored)).put, "k", 1, id=new_id())
-        with mock.patch("fletch._client.RENEW_WITHIN", 0), self.assertRaises(FletchError) as caught:
-            self.client(self.proxy(old_epoch, stored)).put("k", 1)
-        self.assertEqual(caught.exception.code, "old_epoch")

@@ -4,6 +4,7 @@ import uuid
 from unittest import mock
 
 from fletch import ProcedureError, Refused, Rejected, Unknown, new_id
+from fletch._clock import Clock
 
 from .scripted import Case, answer, hang_up, problem, silence, stored
 
@@ -12,6 +13,7 @@ unavailable = problem(503, "refused", "unavailable")
 
 
 class Retries(Case):
+    @mock.patch("fletch._clock.cluster", Clock())  # or a real cluster of an earlier test has set it
     def test_an_id_is_a_dated_uuid_v7(self):
         before = time.time_ns() // 1_000_000
         id = uuid.UUID(new_id())

@@ -7,6 +7,8 @@ export const inBrowser = "document" in globalThis || !(globalThis as { process?:
 const reckonForMs = 600_000;
 /** An answer that is only so far behind the floor replaces it, so that the floor stays fresh. */
 const floorSlackMs = 250;
+/** This only decides when to ask for the epoch again. A wrong clock can cost a read or a 410, but runs nothing twice. */
+const epochFreshForMs = 10_000;
 
 /** A moment on both clocks, since the monotonic one may stop while the device sleeps, and the other may be set back. */
 export class Moment {
@@ -33,11 +35,26 @@ function reckon(told?: ToldTime): number {
 export class Cluster {
   /** The last that was heard, and not the highest, since a cluster may be replaced by one with a lower. It may not fit in a number. */
   #epoch?: string;
+  #epochHeard?: Moment;
   /** The time in the last operation's success, and when that was sent. Counting from then errs late, which only costs time. */
   #told?: ToldTime;
   /** That answer may have come through a thawed proxy. So no date is before this: the latest time that was told, and when it was heard. */
   #floor?: ToldTime;
 
+  get knowsEpoch(): boolean {
+    return (this.#epochHeard?.elapsedMs ?? Infinity) < epochFreshForMs;
+  }
+
+  /** Takes a block of a watch. A stream tells each new epoch, so whatever else it brings shows that the last still holds. */
+  hearStream(block: string): void {
+    this.#epoch = /^epoch: (\d+)$/.exec(block)?.[1] ?? this.#epoch;
+    this.#epochHeard = new Moment();
+  }
+
+  /**
+   * No ID is ever replaced. A 410 for an old epoch looks the same whether the ID is new, or a copy of it ran before
+   * the recovery. Balancers and browsers send copies unseen, and no clock shows that its machine was frozen.
+   */
   newId(): string {
     return this.#epoch === undefined || this.#epoch === "0" ? newId() : `${newId()}.${this.#epoch}`;
   }
@@ -57,6 +74,8 @@ export class Cluster {
     const sent = new Moment();
     const response = await fetchAndSetClock(url, { ...init, headers });
     this.#epoch = response.headers.get("Fletch-Epoch") ?? this.#epoch;
+    // A success without an epoch shows that there is none, as before cluster version 2.
+    if (response.headers.has("Fletch-Epoch") || response.status === 200) this.#epochHeard = new Moment();
     const ms = Number(response.headers.get("Fletch-Time"));
     if (about.operation && response.status === 200 && Number.isSafeInteger(ms) && ms > 0) {
       this.#told = { ms, at: sent };

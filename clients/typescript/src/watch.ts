@@ -144,7 +144,7 @@ export class Watch<T> {
         return { problem: parseProblem(response, await timed(response.text())) };
       }
       const reader = response.body.getReader();
-      yield* this.#read(() => timed(reader.read()));
+      yield* this.#read(proxy, () => timed(reader.read()));
       return { problem: { outcome: "refused", detail: "the stream has ended" } };
     } catch (cause) {
       return { problem: { outcome: "refused", detail: String(cause), cause } };
@@ -154,7 +154,7 @@ export class Watch<T> {
     }
   }
 
-  async *#read(next: () => Promise<{ value?: Uint8Array }>): AsyncGenerator<WatchEvent<T>> {
+  async *#read(proxy: Proxy, next: () => Promise<{ value?: Uint8Array }>): AsyncGenerator<WatchEvent<T>> {
     for (const key of this.#keys.values()) Object.assign(key, { mentioned: false, stated: false, doubted: false });
     this.#behind = false;
     const lease = new Lease();
@@ -165,6 +165,7 @@ export class Watch<T> {
       const blocks = (text + decoder.decode(chunk.value, { stream: true })).split("\n\n");
       text = blocks.pop() ?? "";
       for (const block of blocks) {
+        proxy.cluster.hearStream(block);
         yield* this.#take(block, lease);
         this.#heardAt = performance.now();
       }

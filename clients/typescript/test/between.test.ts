@@ -4,7 +4,8 @@ import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 
-import { Buyer, Client, newId, type Config } from "../src/index.js";
+import { Client, type Config } from "../src/index.js";
+import "./informed.js";
 
 /** A status, a body in which HOST stands for the address that was dialled, and headers. */
 type Answer = [number, object, Record<string, string | number>?];
@@ -86,20 +87,4 @@ test("a success through a thawed proxy does not set the date back", async (t) =>
   const { client, seen } = await scripted(t, [told, told - 5_000].map((ms) => [200, { version: 7 }, { "Fletch-Time": ms }]));
   for (let i = 0; i < 4; i++) await client.get("k");
   assert.ok(Number(seen[3]!.headers["fletch-sent"]) >= told);
-});
-
-test("IDs have the epoch, and only a fresh one of the client's own is renewed", async (t) => {
-  const epoch = "18446744073709551615";
-  const answers: Answer[] = [[410, { outcome: "unknown", code: "old_epoch" }, { "Fletch-Epoch": epoch }], stored];
-  const own = await scripted(t, answers);
-  await own.client.put("k", 1);
-  await new Buyer(own.client, "cart/7@sydney").hold("event/0/block/1@osaka", 1);
-  assert.deepEqual(own.seen.map((r) => String(r.headers["idempotency-key"]).slice(36)), ["", `.${epoch}`, `.${epoch}`]);
-
-  await assert.rejects((await scripted(t, answers)).client.put("k", 1, { id: newId() }), { outcome: "unknown", code: "old_epoch" });
-
-  const slept = (await scripted(t, answers)).client.put("k", 1);
-  const woke = Date.now() + 2_000;
-  t.mock.method(Date, "now", () => woke);
-  await assert.rejects(slept, { outcome: "unknown", code: "old_epoch" });
 });

@@ -59,7 +59,7 @@ async function inBrowser(t: TestContext, proxy: string, token: string, script: s
       await meanwhile();
       return void request.socket.resetAndDestroy();
     }
-    response.writeHead(answer.status, { "Retry-After": answer.headers.get("Retry-After") ?? "0" }).end(await answer.text());
+    response.writeHead(answer.status, Object.fromEntries([...answer.headers].filter(([name]) => /^(retry-after|fletch-epoch)$/.test(name)))).end(await answer.text());
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   t.after(() => server.close().closeAllConnections());

@@ -5,6 +5,7 @@ import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
 import { Buyer, Client, now } from "../src/index.js";
+import "./informed.js";
 
 const dateOf = (id: string) => parseInt(id.replace("-", "").slice(0, 12), 16);
 

@@ -6,6 +6,7 @@ import { json } from "node:stream/consumers";
 import { describe, test, type TestContext } from "node:test";
 
 import { Buyer, Client, FletchError, type Outcome } from "../src/index.js";
+import "./informed.js";
 
 /** What a scripted proxy does with one request. */
 type Step = (response: ServerResponse) => void;

@@ -6,6 +6,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Buyer, Client, type FletchError } from "../src/index.js";
+import "./informed.js";
 
 async function serve(t: TestContext, listener: RequestListener): Promise<string[]> {
   const server = createServer(listener).listen(0, "127.0.0.1");

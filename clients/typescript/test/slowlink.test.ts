@@ -5,6 +5,7 @@ import type { AddressInfo } from "node:net";
 import { describe, test, type TestContext } from "node:test";
 
 import { Client, type FletchError } from "../src/index.js";
+import "./informed.js";
 
 /** Returns a client of proxies, one for each letter, behind one link, on which a transfer gets through only if it is alone for 1.5 s. */
 async function behindSlowLink(t: TestContext, proxies = "abcd"): Promise<Client> {

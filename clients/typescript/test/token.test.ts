@@ -5,6 +5,7 @@ import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 
 import { Client, segment, type TokenSource } from "../src/index.js";
+import "./informed.js";
 
 /** A client of a proxy that accepts only the token "good". */
 async function clientWith(t: TestContext, token: string | TokenSource) {

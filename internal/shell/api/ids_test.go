@@ -60,3 +60,21 @@ func TestAnIDFromBeforeARecoveryIsToldWhatToSend(t *testing.T) {
 		t.Errorf("got %s", r.body)
 	}
 }
+
+func TestAStreamTellsEachNewEpochOnce(t *testing.T) {
+	t.Parallel()
+	h := start(t, Config{})
+	l := h.listen(adminSecret, "key=a")
+	h.publish("a", 1, "")
+	for range 2 {
+		want := fmt.Sprint("epoch: ", h.loseShelf())
+		for got := l.next(); got != want; got = l.next() {
+			if got == "end" || strings.HasPrefix(got, "epoch") {
+				t.Fatalf("got %q, and not %q", got, want)
+			}
+		}
+		if first, second := l.next(), l.next(); first != ":" || strings.HasPrefix(second, "epoch") {
+			t.Errorf("%q and %q follow", first, second)
+		}
+	}
+}

@@ -274,6 +274,8 @@ paths:
         A stream sends a comment at least every second, with its age in milliseconds (`: 1003`). Take a longer silence for a
         broken connection, and events that are read seconds after their time for stale. The stream ends when its token expires or is revoked, when the proxy stops, and when the client
         has taken nothing for 10 s. A client then watches again, at any proxy.
+
+        If the epoch is not 0, and whenever it changes, the stream tells it in a field of its own (`epoch: 3`), which is no event.
       parameters:
         - name: key
           in: query

@@ -37,6 +37,9 @@ type stream struct {
 	leased    bool
 	leaseEnds time.Duration
 
+	// epoch is the cluster's, as of this turn. Its client takes it for 0 until it is told another.
+	epoch, toldEpoch object.Epoch
+
 	// perRequest is how much of its user's rate one request takes. It is 0 for a service token.
 	perRequest time.Duration
 
@@ -125,7 +128,13 @@ func (s *stream) lease(now time.Duration) time.Duration {
 
 // appendHeartbeat appends a comment with the stream's age in milliseconds. By it a client can tell a quiet stream
 // from a dead one, and news from what has been waiting in buffers. The age at which its lease ends may follow.
+//
+// A new epoch comes before it, so that a page that only watches need not ask for that before it writes. Other readers ignore such a field.
 func (s *stream) appendHeartbeat(b []byte, now, leaseEnds time.Duration) []byte {
+	if s.epoch != s.toldEpoch {
+		s.toldEpoch = s.epoch
+		b = append(strconv.AppendUint(append(b, "epoch: "...), uint64(s.epoch), 10), "\n\n"...)
+	}
 	s.beatAt, s.leaseEnds = now, leaseEnds
 	b = strconv.AppendInt(append(b, ": "...), (now - s.began).Milliseconds(), 10)
 	if s.leased {

@@ -154,7 +154,7 @@ func (w *streamWriter) pass() (writes uint64) {
 	due := w.due
 	w.due = nil
 	var count tally
-	wall := w.server.clock.Now()
+	wall, epoch := w.server.clock.Now(), w.server.backend.Atlas().Epoch()
 	began := monotonic.Mono()
 	now := began
 	for _, s := range due {
@@ -164,6 +164,7 @@ func (w *streamWriter) pass() (writes uint64) {
 			w.takeNews() // the rest of a long pass should not get old states
 			now = monotonic.Mono()
 		}
+		s.epoch = epoch
 		w.turn(s, now, wall+object.Millis((now-began).Milliseconds()), &count)
 	}
 	w.events.Add(count.events)
