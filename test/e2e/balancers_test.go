@@ -298,7 +298,7 @@ func TestTheShippedBalancersKeepRefusalsAndCarryManyWatches(t *testing.T) {
 			check(t, err)
 
 			stranger := connect(t, client.Config{URLs: []string{url}, Token: "wrong", Transport: transport, Timeout: longestWait})
-			if _, err := stranger.Put(within(t), "a", 1); client.OutcomeOf(err) != client.Refused {
+			if _, err := stranger.Put(within(t), "a", 1, client.WithID(client.NewID())); client.OutcomeOf(err) != client.Refused {
 				t.Errorf("a wrong token ends with %v", err)
 			}
 		})
