@@ -57,6 +57,10 @@ We first gated only answers, and wrote the messages of a thawed shelf into the b
 The holder could refuse a write that is dated past its permit's end. But an undated write would then wait for its proof before it ran, and not meanwhile, and a false date or a timer would still get through.
 So the message waits instead, for a proof from after its commit. Answers and messages are the only ways out of a lost shelf.
 
+## The gate hid other rules from their tests
+Nine older breakages began to survive: a holder without a permit, a freeze that goes unnoticed, a lease that lasts too long. The gate withheld each wrong answer, so no client saw it.
+Those rules still matter, at cluster version 1 and for a client that was frozen too. Their tests now also look at what the holder itself sends, or use a change that is no revocation.
+
 ## What it costs
 - A dated operation waits for nothing more. It has a header of 28 bytes each way, and a few bytes more between proxies. This is the second phase of `peak` in the simulator, on 10 regions of 4 at a tenth of its scale, in one run each:
 

@@ -478,6 +478,7 @@ func TestAMajorityThatIsCutOffStopsBeforeItIsRecovered(t *testing.T) {
 	m.declareLost()
 	given = true
 	m.require(m.Until(settleLimit, func() bool { return m.checker.unproved["a"] }), "nothing is revived")
+	m.expectNoAnswer()
 	for range 3 {
 		outcome := m.Get("osaka-1", "a").Outcome
 		m.require(outcome.Status.Refused(), "the old shelf answers %s", brief(outcome))

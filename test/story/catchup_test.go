@@ -112,6 +112,29 @@ func TestAProxyThatWasAwayTakesNoRequestByItsOldAtlas(t *testing.T) {
 	}
 }
 
+// Pongs tell of a revocation, and so would hide a lease that lasts too long. Of this change they do not.
+func TestTheLeaseAloneStopsAProxyThatWasAway(t *testing.T) {
+	for how, stop := range map[string]func(*sim.Machine){"paused": (*sim.Machine).Pause, "frozen": func(m *sim.Machine) { m.Freeze() }} {
+		t.Run(how, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				away := s.Machine("frankfurt-2")
+				stop(away)
+				story.Intercept(s, func(l story.Sent[*atlas.Delta]) bool { return l.To == away })
+				s.Advance(5 * time.Second)
+				mustCommand(t, s, atlas.Command{SetCORS: &atlas.CORS{Origins: []string{"*"}}})
+				away.Resume()
+				s.Advance(500 * time.Millisecond)
+				if len(away.RunningAtlas().CORS.Origins) > 0 {
+					t.Fatal("the story needs a proxy that has not heard of the change")
+				}
+				if away.Freshness() == node.CaughtUp {
+					t.Error("requests are admitted by an atlas from before the change")
+				}
+			})
+		})
+	}
+}
+
 func hasToken(m *sim.Machine, name string) bool {
 	return slices.ContainsFunc(m.RunningAtlas().Tokens, func(token atlas.Token) bool { return token.Name == name })
 }
