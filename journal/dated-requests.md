@@ -58,7 +58,7 @@ The holder could refuse a write that is dated past its permit's end. But an unda
 So the message waits instead, for a proof from after its commit. Answers and messages are the only ways out of a lost shelf.
 
 ## The gate hid other rules from their tests
-Nine older breakages began to survive: a holder without a permit, a freeze that goes unnoticed, a lease that lasts too long. The gate withheld each wrong answer, so no client saw it.
+Eleven older breakages began to survive: a holder without a permit, a freeze that goes unnoticed, a lease that lasts too long. The gate withheld each wrong answer, so no client saw it.
 Those rules still matter, at cluster version 1 and for a client that was frozen too. Their tests now also look at what the holder itself sends, or use a change that is no revocation.
 
 ## What it costs

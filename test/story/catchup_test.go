@@ -64,6 +64,9 @@ func TestProxiesThatWereAwayTogetherDoNotVouchForEachOther(t *testing.T) {
 			m.Restart()
 		}
 		s.Advance(2 * time.Second)
+		if away[0].Freshness() == node.CaughtUp { // the shelf would turn the write back, but not one that runs old code
+			t.Error("requests are admitted by an atlas from before the revocation")
+		}
 		write := s.Submit("frankfurt-1", s.WriteOp(key, "1"))
 		heal()
 		s.Advance(sim.Timeout)
