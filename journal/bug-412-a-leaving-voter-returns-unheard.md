@@ -8,8 +8,8 @@ Found by: a tester of the rebuilt recovery, on real processes. It was never rele
 
 **Cause.** A plan was replaced when a voter came up, and one that is leaving never counts as up. The other had been up all along.
 
-**Fix.** A plan is also replaced whenever any awaited voter reports a better log than the one that it was made from.
+**Fix.** A plan is replaced whenever any awaited voter reports a better log than the one that it was made from.
 
 **Test.** `TestABetterSurvivorThatIsLeavingReplacesAPlan`.
 
-**Cost.** None. A voter that comes up still replaces the plan even if its log is worse, since it may fail again before it has told what it has.
+**Cost.** None.

@@ -16,7 +16,7 @@ func (a *Atlas) Epoch() object.Epoch {
 	return a.epochAfter(func(s *Shelf) bool { return s.State == Lost && !s.Recovering() })
 }
 
-// NextEpoch is the one that the recovery under way will begin. It rises with each shelf that is given up.
+// NextEpoch is the one at which all lost shelves will have been recovered. It rises with each shelf that is given up.
 func (a *Atlas) NextEpoch() object.Epoch {
 	return a.epochAfter(func(s *Shelf) bool { return s.State == Lost })
 }

@@ -11,6 +11,8 @@ import (
 type Inputs struct {
 	// Sources has every shelf that is being recovered, with its best survivor.
 	Sources []Source
+	// Surveyed has the proxies whose logs of those were compared.
+	Surveyed []object.ProxyID
 	// Live has the other shelves that may have anything. Each is read as it was at its marker for Cut.
 	Live []object.ShelfID
 	Cut  Version
@@ -34,7 +36,8 @@ type BucketRegion struct {
 // rangeShift gives each loss a range of counts of its own. Clients' floats stay exact for 8,191 losses.
 const rangeShift = 40
 
-// NewInputs announces a cut in this version. The horizon is a time that has come, and by which the lost shelves had stopped.
+// NewInputs announces a cut in this version. Every awaited survivor must have been heard.
+// The horizon is a time that has come, and by which the lost shelves had stopped.
 func (a *Atlas) NewInputs(sources []Source, horizon object.Millis) *Inputs {
 	inputs := &Inputs{
 		Sources: sources, Live: a.LiveShelves(), Cut: a.Version, Newest: object.ShelfID(len(a.Shelves)),
@@ -45,6 +48,11 @@ func (a *Atlas) NewInputs(sources []Source, horizon object.Millis) *Inputs {
 		inputs.Regions = append(inputs.Regions, BucketRegion{name, creator})
 	}
 	for _, source := range sources {
+		for _, id := range a.Members(source.Shelf) {
+			if a.Awaits(a.Shelf(source.Shelf), id) {
+				inputs.Surveyed = append(inputs.Surveyed, id)
+			}
+		}
 		if a.Shelf(source.Shelf).LostItsReport() {
 			inputs.Unreported = append(inputs.Unreported, source.Shelf)
 		}
@@ -65,13 +73,16 @@ func (in *Inputs) Source(id object.ShelfID) Source {
 	return Source{Shelf: id}
 }
 
-// Shelves lists the lost shelves, and then the live ones.
-func (in *Inputs) Shelves() (ids []object.ShelfID) {
+// Lost lists the shelves of Sources.
+func (in *Inputs) Lost() (ids []object.ShelfID) {
 	for _, source := range in.Sources {
 		ids = append(ids, source.Shelf)
 	}
-	return append(ids, in.Live...)
+	return ids
 }
+
+// Shelves lists the lost shelves, and then the live ones.
+func (in *Inputs) Shelves() []object.ShelfID { return append(in.Lost(), in.Live...) }
 
 // Hidden reports whether a shelf is a successor that has not been published. It serves nothing, and may be discarded.
 func (a *Atlas) Hidden(s *Shelf) bool { return s.State == Creating && a.IsRecovering(s.ID) }
@@ -99,7 +110,7 @@ func (a *Atlas) RecoveryCut() Version {
 // AwaitsApproval reports whether a successor has its plan, and is held back for an operator.
 func (a *Atlas) AwaitsApproval(successor *Shelf) bool {
 	held := func(s Shelf) bool { return s.Recovering() && s.Review }
-	return successor.Inputs != nil && successor.Recovery != nil && !successor.Approved && slices.ContainsFunc(a.Shelves, held)
+	return successor.Inputs != nil && successor.Recovery != nil && successor.WaitingOn == nil && !successor.Approved && slices.ContainsFunc(a.Shelves, held)
 }
 
 // approve names a plan by its successor, which never has another.

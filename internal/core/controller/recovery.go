@@ -13,8 +13,8 @@ import (
 // travel with every version, so afterwards only their counts stay.
 const reportKeysTime = time.Hour
 
-// recoveryPlanner takes a recovery through its steps, which package recovery explains. All the shelves that
-// are being recovered have one successor, since what each had can only be judged together.
+// recoveryPlanner takes a recovery through its steps, which package recovery explains. The shelves that are lost
+// when the inputs are fixed have one successor, since what each had can only be judged together. Any later one waits for the next.
 type recoveryPlanner struct {
 	*plan
 	layout *layout
@@ -22,12 +22,12 @@ type recoveryPlanner struct {
 }
 
 func (p recoveryPlanner) recover() {
-	lost, returned := p.lostShelves()
+	lost := p.lostShelves()
 	if len(lost) == 0 {
 		return
 	}
 	successor := p.hiddenSuccessor()
-	if successor != nil && successor.Inputs != nil && (returned || p.outdated(successor, lost)) {
+	if successor != nil && successor.Inputs != nil && p.outdated(successor) {
 		shelfPlanner{p.plan}.end(successor)
 		successor = nil
 	}
@@ -45,16 +45,14 @@ func (p recoveryPlanner) recover() {
 	case successor == nil:
 	case successor.Inputs == nil:
 		p.awaitFence(successor, lost)
-	case successor.Recovery == nil:
-		p.awaitPlan(successor)
-	}
-	if successor != nil && successor.Recovery != nil && p.news.led(successor.ID) && !p.next.AwaitsApproval(successor) {
-		p.publish(successor, lost)
+	case p.awaitPlan(successor) && !p.next.AwaitsApproval(successor):
+		p.publish(successor)
+		p.recover() // the shelves that were lost after the inputs were fixed
 	}
 }
 
-// lostShelves lists those that are being recovered, and reports whether any has a new survivor.
-func (p recoveryPlanner) lostShelves() (lost []object.ShelfID, returned bool) {
+// lostShelves lists those that are being recovered, and brings their records up to date.
+func (p recoveryPlanner) lostShelves() (lost []object.ShelfID) {
 	for i := range p.next.Shelves {
 		s := &p.next.Shelves[i]
 		if !s.Ended() && p.news.led(s.ID) && p.news.shelf(s.ID).FenceBlocked {
@@ -62,14 +60,16 @@ func (p recoveryPlanner) lostShelves() (lost []object.ShelfID, returned bool) {
 			p.rearranged = true
 		}
 		p.dropOldKeys(s)
-		if s.Recovering() {
-			lost = append(lost, s.ID)
-			set(p.plan, &s.LossUnheard, s.LossUnheard && !mostKnowLoss(p.plan, s.ID))
-			returned = p.next.NoteReturns(s) || returned
+		if !s.Recovering() {
+			continue
+		}
+		lost = append(lost, s.ID)
+		set(p.plan, &s.LossUnheard, s.LossUnheard && !mostKnowLoss(p.plan, s.ID))
+		if p.next.NoteReturns(s) {
+			p.rearranged = true
 		}
 	}
-	p.rearranged = p.rearranged || returned
-	return lost, returned
+	return lost
 }
 
 func (p recoveryPlanner) hiddenSuccessor() *atlas.Shelf {
@@ -81,17 +81,16 @@ func (p recoveryPlanner) hiddenSuccessor() *atlas.Shelf {
 	return nil
 }
 
-// outdated reports whether a successor's inputs leave out a lost shelf or a better log, or can no longer be read.
-func (p recoveryPlanner) outdated(successor *atlas.Shelf, lost []object.ShelfID) bool {
-	best, _ := surveyLoss(p.plan, lost)
-	if slices.ContainsFunc(best, func(now atlas.Source) bool { return now.Outranks(successor.Inputs.Source(now.Shelf)) }) {
-		return true
-	}
+// outdated reports whether a better log has turned up than a successor's inputs have, or these can no longer be read.
+// Nothing else discards a whole plan, which may be the only copy left of its survivor's writes.
+func (p recoveryPlanner) outdated(successor *atlas.Shelf) bool {
+	best, _ := surveyLoss(p.plan, successor.Inputs.Lost())
+	better := func(now atlas.Source) bool { return now.Outranks(successor.Inputs.Source(now.Shelf)) }
 	givenUp := func(source atlas.Source) bool {
 		return source.Survivor != 0 && !p.next.Awaits(p.next.Shelf(source.Shelf), source.Survivor)
 	}
-	sources := successor.Inputs.Sources
-	return len(sources) < len(lost) || successor.Recovery == nil && (p.news.shelf(successor.ID).Spoiled || slices.ContainsFunc(sources, givenUp))
+	unreadable := p.news.shelf(successor.ID).Spoiled || slices.ContainsFunc(successor.Inputs.Sources, givenUp)
+	return slices.ContainsFunc(best, better) || successor.Recovery == nil && unreadable
 }
 
 // createSuccessor adds a shelf at the first lost one's home, or as near as can be. It returns 0 if too
@@ -120,13 +119,18 @@ func (p recoveryPlanner) awaitFence(successor *atlas.Shelf, lost []object.ShelfI
 	}
 }
 
-func (p recoveryPlanner) awaitPlan(successor *atlas.Shelf) {
+// awaitPlan reports whether the plan is whole, and every survivor that has turned up since the inputs has told what it has.
+func (p recoveryPlanner) awaitPlan(successor *atlas.Shelf) bool {
 	news := p.news.shelf(successor.ID)
-	p.showWait(successor, news.WaitingOn)
-	if news.Recovery != nil {
-		successor.Recovery = news.Recovery
-		p.rearranged = true
+	if successor.Recovery == nil && news.Recovery == nil {
+		p.showWait(successor, news.WaitingOn)
+		return false
 	}
+	set(p.plan, &successor.Recovery, cmp.Or(successor.Recovery, news.Recovery))
+	_, missing := surveyLoss(p.plan, successor.Inputs.Lost())
+	late := slices.DeleteFunc(missing.Proxies, func(id object.ProxyID) bool { return slices.Contains(successor.Inputs.Surveyed, id) })
+	p.showWait(successor, (&atlas.WaitingOn{Proxies: late}).OrNil())
+	return len(late) == 0 && p.news.led(successor.ID)
 }
 
 func (p recoveryPlanner) showWait(successor *atlas.Shelf, waitingOn *atlas.WaitingOn) {
@@ -137,14 +141,14 @@ func (p recoveryPlanner) showWait(successor *atlas.Shelf, waitingOn *atlas.Waiti
 }
 
 // publish opens the successor, and ends the recovery.
-func (p recoveryPlanner) publish(successor *atlas.Shelf, lost []object.ShelfID) {
+func (p recoveryPlanner) publish(successor *atlas.Shelf) {
 	set(p.plan, &successor.State, atlas.Open)
-	successor.Inputs = nil
-	for _, id := range lost {
+	for _, id := range successor.Inputs.Lost() {
 		s := p.next.Shelf(id)
 		s.Voters, s.Former, s.Constant = nil, nil, nil
 		s.Stranded = false
 	}
+	successor.Inputs = nil
 }
 
 // dropOldKeys drops the keys from a report that was published over reportKeysTime ago.

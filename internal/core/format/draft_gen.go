@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "05c2476094d76d35"
+const goldenDigest = "1915989b79039ea4"

@@ -25,11 +25,11 @@
 // nothing crosses between the lost shelves and the others. So what is dead stays dead, and nothing else becomes so.
 // The cut comes after that, and it is consistent: no parcel is taken before it that was given after it (custody/marker.go).
 // So whatever is not dead is in the cut, on a live shelf or in a parcel that a live shelf has yet to take. The plan revives
-// the rest, and is as true an hour later as at the cut.
+// the rest, and is as true an hour later as at the cut, even if another shelf is lost meanwhile.
 //
 // Why faults cannot spoil it:
 //
 // The inputs never change, and the plan depends on nothing else. So any leader of the successor goes on from the last
-// name in its log. If an input is gone, or better ones can be had, or the successor fails, the controller discards it and
+// name in its log. If an input is gone, or a better survivor turns up, or the successor fails, the controller discards it and
 // begins again at step 2 with another. Nobody has seen anything of it, and the frozen replicas stay until step 4.
 package recovery

@@ -225,7 +225,8 @@ func (w *world) checkName(s *shelf.State, key object.Key, whole bool) error {
 }
 
 func (w *world) checkCounts(key object.Key, next shelf.HighWater) error {
-	if had := w.highest[key]; next.Version <= had.Version || next.Moves <= had.Moves+1 || next.Dropped.Epoch != 3 || !next.Dropped.Has(1000) {
+	if had := w.highest[key]; next.Version <= had.Version || next.Moves <= had.Moves+1 || next.Version < 1<<40 || next.Moves < 1<<40 ||
+		!next.Dropped.Equal(object.Dates{Through: 1000, Epoch: 3}) {
 		return fmt.Errorf("goes on from %+v after %+v", next, had)
 	}
 	return nil

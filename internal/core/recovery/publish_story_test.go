@@ -178,7 +178,7 @@ func TestASuccessorThatIsLostWithItsWholePlanLeavesNoTrace(t *testing.T) {
 	}
 }
 
-func TestAShelfThatIsLostMeanwhileJoinsTheRecovery(t *testing.T) {
+func TestAShelfThatIsLostMeanwhileLeavesAWholePlanAlone(t *testing.T) {
 	l := newLoss(t, 4, 10)
 	key, second := l.Create("frankfurt-3"), l.Shelf("frankfurt-3")
 	l.giveUp(true)
@@ -189,15 +189,56 @@ func TestAShelfThatIsLostMeanwhileJoinsTheRecovery(t *testing.T) {
 	}
 	l.Advance(15 * time.Second)
 	l.giveUp(false)
-	if l.approve(first) != object.Invalid {
-		t.Error("a plan is approved that leaves a lost shelf out")
+	l.Advance(30 * time.Second)
+	if l.approve(first) != object.Succeeded {
+		t.Fatal("the plan is gone")
 	}
-	l.approve(l.awaitPlan())
-	l.keys = slices.Sorted(slices.Values(append(l.keys, key)))
-	l.until("the end", func() bool { return !l.Atlas().Shelf(second).Recovering() })
-	if r := l.successor().Recovery; !slices.Equal(r.Revived.Keys, l.keys) {
-		t.Errorf("the report is %+v", r)
+	l.mustEndWith(l.value)
+	l.until("the next recovery", func() bool { return !l.Atlas().Shelf(second).Recovering() })
+	if r := l.Atlas().Shelf(l.Atlas().Shelf(second).Successor).Recovery; !slices.Equal(r.Revived.Keys, []object.Key{key}) {
+		t.Errorf("its report is %+v", r)
 	}
+	l.Advance(time.Second)
+	l.MustPut(far, key, "1")
+	l.MustPut(far, l.keys[0], "1")
+}
+
+// Bug 414. The plan has the only copy that is left of the last writes.
+func TestAWorseSurvivorLeavesAWholePlanAlone(t *testing.T) {
+	l := newLoss(t, 4, 10)
+	best, worse := l.voters[1], l.voters[3]
+	worse.Crash()
+	l.Advance(15 * time.Second)
+	l.giveUp(true)
+	best.Restart()
+	l.until("a plan from the best log", func() bool {
+		s := l.successor()
+		return l.Atlas().AwaitsApproval(s) && s.Inputs.Source(l.lost).Survivor == best.ID()
+	})
+	plan := l.successor().ID
+	best.Kill()
+	worse.Restart()
+	l.Advance(30 * time.Second)
+	if l.approve(plan) != object.Succeeded {
+		t.Fatal("the plan is gone")
+	}
+	l.mustEndWith("2")
+}
+
+// Bug 325. The shelf stays fenced, so the operator is told of the survivor, and can give up just that.
+func TestASurvivorThatDiesWhileItSendsIsNamed(t *testing.T) {
+	l := newLoss(t, 8, 128<<10)
+	sent := l.slowPages(3 * time.Second)
+	l.giveUp(false)
+	l.until("a page", func() bool { return *sent > 0 })
+	survivor := l.MachineOf(l.successor().Inputs.Source(l.lost).Survivor)
+	survivor.Kill()
+	l.Advance(time.Minute)
+	if w := l.successor().WaitingOn; w == nil || !slices.Equal(w.Proxies, []object.ProxyID{survivor.ID()}) || len(w.Unfenced) > 0 {
+		t.Fatalf("the successor waits on %+v", w)
+	}
+	l.Command(far, atlas.Command{Remove: survivor.Name, Force: true})
+	l.mustEndWith(l.value)
 }
 
 // Bug 329. The survivor sends a page a second, and no leader of the successor lasts for more than a few.
@@ -366,8 +407,10 @@ func TestAVoterThatReturnsHoldsAPlanUpUntilItHasToldItsLog(t *testing.T) {
 	late.Crash()
 	hush.End()
 	l.Advance(30 * time.Second)
-	if l.approve(first) != object.Invalid {
-		t.Fatal("the plan is published without it")
+	l.approve(first)
+	l.Advance(10 * time.Second)
+	if w := l.successor().WaitingOn; !l.Atlas().Shelf(l.lost).Recovering() || w == nil || !slices.Contains(w.Proxies, late.ID()) {
+		t.Fatalf("the plan does not wait for it: %+v", l.successor())
 	}
 	late.Restart()
 	l.approve(l.awaitPlan())

@@ -94,7 +94,8 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 	successor := n.Shelf(lost.Successor)
 	if successor != nil && successor.Recovery != nil {
 		found = *successor.Recovery
-	} else if successor != nil && successor.WaitingOn != nil {
+	}
+	if successor != nil && successor.WaitingOn != nil {
 		waitingOn = *successor.WaitingOn
 	}
 	r := client.Recovery{
@@ -112,7 +113,7 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 		r.Horizon = time.UnixMilli(int64(found.Horizon)).UTC()
 	}
 	for _, s := range n.Shelves {
-		if s.State != atlas.Lost || s.Successor != lost.Successor {
+		if s.State != atlas.Lost || s.Successor != lost.Successor || r.AwaitsApproval && !found.Covers(s.ID) {
 			continue
 		}
 		r.Incomplete = r.Incomplete || s.LostItsReport()
