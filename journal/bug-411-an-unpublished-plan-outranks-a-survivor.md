@@ -8,8 +8,8 @@ Found by: a tester of the rebuilt recovery, on real processes. It was never rele
 
 **Cause.** A successor in doubt is recovered like any shelf. Its counts have leapt, so its copies beat those of every survivor. That is right only if clients have seen it.
 
-**Fix.** A successor logs its fences as it opens. If one in doubt has none in its log, that log has only the plan, and counts as empty. Reading this also showed that a published successor whose survivor had half the plan counted as empty. It now keeps its objects, and loses only its buckets.
+**Fix.** A successor logs its fences as it opens. A log without those has only the plan. It counts as empty if the new inputs have as good a log for each of its sources. At first it always did, and the same tester then lost every object: the plan had the only copy, since its survivor had died. Reading this also showed that a published successor whose survivor had half the plan counted as empty. It now keeps its objects, and loses only its buckets.
 
 **Test.** `TestAPlanThatHasNeverServedDoesNotOutrankABetterSurvivor`, `TestWhatASuccessorInDoubtHasLeft`, `TestHalfAPlanKeepsItsObjectsAndDeniesNoOthers`.
 
-**Cost.** If the first plan's survivor is among those that `recover-atlas` gives up, its data is lost, though that plan had a copy.
+**Cost.** A plan for several shelves is kept or dropped as a whole. If one of its survivors is gone, a better log of another shelf is not used. Half a plan is always dropped.

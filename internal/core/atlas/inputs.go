@@ -73,6 +73,13 @@ func (in *Inputs) Source(id object.ShelfID) Source {
 	return Source{Shelf: id}
 }
 
+// Supersede reports whether they have a log for each source of an earlier plan, and none that is worse.
+// That plan is then of no use unless it has served, and its counts, which have leapt, must not outrank theirs.
+func (in *Inputs) Supersede(earlier []Source) bool {
+	lacks := func(s Source) bool { return !in.Recovers(s.Shelf) || s.Outranks(in.Source(s.Shelf)) }
+	return len(earlier) > 0 && !slices.ContainsFunc(earlier, lacks)
+}
+
 // Lost lists the shelves of Sources.
 func (in *Inputs) Lost() (ids []object.ShelfID) {
 	for _, source := range in.Sources {

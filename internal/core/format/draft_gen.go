@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "1915989b79039ea4"
+const goldenDigest = "aafea47e6139f31d"

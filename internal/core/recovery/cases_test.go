@@ -153,6 +153,8 @@ func TestWhatASuccessorInDoubtHasLeft(t *testing.T) {
 	const leapt = 1 << 40
 	whole, half := atlas.RecoveryReport{Sources: []atlas.Source{{Shelf: 1}}, Through: key}, atlas.RecoveryReport{Through: beforeAllNames}
 	stub, givenUp := shelf.Revival{Objects: []*object.Object{{Key: key, Moves: leapt}}, Report: whole}, shelf.Revival{Buckets: bucket(leapt, nil), Report: whole}
+	only := shelf.Revival{Objects: []*object.Object{{Key: key, Value: []byte("2"), Moves: leapt}}, Report: whole}
+	only.Report.Sources = []atlas.Source{{Shelf: 1, Term: 3}} // better than what is left
 	unserved := func(plan shelf.Revival) *shelf.State { return replay(2, entry(shelf.Change{Revive: &plan})) }
 	for name, c := range map[string]struct {
 		left *shelf.State
@@ -171,6 +173,13 @@ func TestWhatASuccessorInDoubtHasLeft(t *testing.T) {
 		if got := fate(f.loadAtOnce()); got != c.want {
 			t.Errorf("%s: it is %s", name, got)
 		}
+	}
+	f := newFixed()
+	f.Unreported = []object.ShelfID{2}
+	f.addSurvivor(holding(1, shelf.Revival{Objects: at(5)}))
+	f.addSurvivor(unserved(only))
+	if o := f.loadAtOnce().Objects.Peek(key); string(o.Value) != "2" {
+		t.Errorf("a plan whose survivor is gone is passed over for %+v", o)
 	}
 }
 

@@ -64,7 +64,7 @@ func (k *Inventories) Freeze(group Group, applied *shelf.State) {
 			panic(fmt.Sprintf("recovery: an entry of shelf %d: %v", state.ID, err))
 		}
 	}
-	state = withoutPlan(state, k.env.View.Shelf(state.ID).LostItsReport())
+	state = withoutHalfAPlan(state, k.env.View.Shelf(state.ID).LostItsReport())
 	if len(unapplied) > 0 {
 		state.DistrustReclaims(applied)
 	}
@@ -72,14 +72,13 @@ func (k *Inventories) Freeze(group Group, applied *shelf.State) {
 	k.frozen = append(k.frozen, frozen{shelf.NewInventory(state, true), source, group})
 }
 
-// withoutPlan takes out of a lost successor's draft what would mislead the next plan.
-func withoutPlan(state *shelf.State, inDoubt bool) *shelf.State {
-	switch served := len(state.Lanes) > 0; { // it fences the lost shelves as it opens
-	case state.Recovery.Reached() == "" || served:
-	case inDoubt:
-		// The log has only a plan, whose sources are being recovered again, perhaps from better survivors. Its counts have leapt, and would outrank theirs.
+// withoutHalfAPlan takes out of a lost successor's draft what would mislead the next plan.
+func withoutHalfAPlan(state *shelf.State, inDoubt bool) *shelf.State {
+	switch {
+	case state.Recovery.Reached() == "" || state.Recovery.Complete():
+	case inDoubt: // its sources are being recovered again, and its counts would outrank theirs
 		return shelf.New(state.ID)
-	case !state.Recovery.Complete():
+	default:
 		clear(state.Buckets) // they would seem to have given up the names that the log has not reached
 	}
 	return state

@@ -28,6 +28,7 @@ const (
 // It has at most a page and a half of each in memory.
 type reader struct {
 	env     *env.Env
+	inputs  *atlas.Inputs
 	streams []*stream
 	// window has, in order, all the records of the next names. They are no longer in the streams.
 	window []record
@@ -49,7 +50,7 @@ type stream struct {
 
 // newReader begins after some name.
 func newReader(e *env.Env, successor object.ShelfID, inputs *atlas.Inputs, after object.Key) *reader {
-	r := &reader{env: e}
+	r := &reader{env: e, inputs: inputs}
 	for _, id := range inputs.Shelves() {
 		s := &stream{request: wire.ReadInventory{Successor: successor, Source: inputs.Source(id), Cut: inputs.Cut, After: after, WithSummary: true}}
 		if inputs.Recovers(id) && s.request.Source.Survivor == 0 {
@@ -104,6 +105,8 @@ func (r *reader) onPage(m *wire.Inventory) {
 	case s.ended || m.After != s.request.After:
 	case m.Gone:
 		s.lacking, s.askedAt = true, 0
+	case m.Summary != nil && r.inputs.Supersede(m.Summary.PlannedFrom):
+		*s = stream{request: s.request, summary: &shelf.Summary{}, ended: true}
 	case s.summary != nil || m.Summary != nil:
 		s.request.After, s.request.WithSummary = m.Through, false
 		*s = stream{

@@ -37,6 +37,9 @@ func (inv *Inventory) Summary() *Summary {
 	for lane := range s.Lanes {
 		summary.Newest = max(summary.Newest, lane.Peer)
 	}
+	if s.Recovery != nil && len(s.Lanes) == 0 { // it fences the lost shelves as it opens
+		summary.PlannedFrom = s.Recovery.Sources
+	}
 	return summary
 }
 

@@ -39,6 +39,8 @@ type Summary struct {
 	Taken          []atlas.LaneMark
 	// Newest is the highest ID among the shelves that it has dealt with.
 	Newest object.ShelfID
+	// PlannedFrom has the sources of a successor whose log has its plan, and no sign that it has served.
+	PlannedFrom []atlas.Source
 }
 
 // BucketCopy is a bucket that is on the shelf, or in one of its parcels.

@@ -199,9 +199,9 @@ func (z ItemKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Buckets"
-	o = append(o, 0x84, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = append(o, 0x85, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
 	for za0001 := range z.Buckets {
 		// array header, size 3
@@ -244,6 +244,16 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Newest")
 		return
+	}
+	// string "PlannedFrom"
+	o = append(o, 0xab, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PlannedFrom)))
+	for za0004 := range z.PlannedFrom {
+		o, err = z.PlannedFrom[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PlannedFrom", za0004)
+			return
+		}
 	}
 	return
 }
@@ -349,6 +359,25 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Newest")
 				return
 			}
+		case "PlannedFrom":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PlannedFrom")
+				return
+			}
+			if cap(z.PlannedFrom) >= int(zb0006) {
+				z.PlannedFrom = (z.PlannedFrom)[:zb0006]
+			} else {
+				z.PlannedFrom = make([]atlas.Source, zb0006)
+			}
+			for za0004 := range z.PlannedFrom {
+				bts, err = z.PlannedFrom[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PlannedFrom", za0004)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -375,6 +404,9 @@ func (z *Summary) Msgsize() (s int) {
 	for za0003 := range z.Taken {
 		s += z.Taken[za0003].Msgsize()
 	}
-	s += 7 + z.Newest.Msgsize()
+	s += 7 + z.Newest.Msgsize() + 12 + msgp.ArrayHeaderSize
+	for za0004 := range z.PlannedFrom {
+		s += z.PlannedFrom[za0004].Msgsize()
+	}
 	return
 }
