@@ -106,7 +106,7 @@ func TestANewOrIdleClientLearnsTheEpochPastASilentProxy(t *testing.T) {
 			if err := write(); err != nil || time.Since(began) > time.Second {
 				t.Errorf("in epoch %s: %v after %v", cluster.epoch, err, time.Since(began))
 			}
-			time.Sleep(10 * time.Second)
+			time.Sleep(10 * time.Minute)
 		}
 	})
 }
@@ -119,7 +119,7 @@ func TestABusyClientAsksForTheEpochOnlyOnce(t *testing.T) {
 				if err := write(); err != nil {
 					t.Fatal(err)
 				}
-				time.Sleep(9 * time.Second)
+				time.Sleep(9 * time.Minute)
 			}
 			if len(cluster.seen) != 6 || slices.Contains(cluster.seen[1:], "GET") {
 				t.Errorf("in epoch %q the cluster saw %q", epoch, cluster.seen)

@@ -25,7 +25,7 @@ func NewID() string {
 // passes it WithID. It has the epoch of the cluster's last answer, so call LearnEpoch first.
 func (c *Client) NewID() string { return NewID() + c.epoch.suffix() }
 
-// LearnEpoch asks a proxy for the cluster's epoch, unless one has answered in the last ten seconds.
+// LearnEpoch asks a proxy for the cluster's epoch, unless one has answered in the last ten minutes.
 // A write without an ID does so by itself. Its error is always Refused.
 func (c *Client) LearnEpoch(ctx context.Context) error {
 	if c.epoch.fresh() {
@@ -39,7 +39,8 @@ func (c *Client) LearnEpoch(ctx context.Context) error {
 }
 
 // epochFreshFor only decides when to ask again. A wrong clock can cost a read or a 410, but runs nothing twice.
-const epochFreshFor = 10 * time.Second
+// It is longer than a shopper thinks, so that no ordinary checkout pays for the read.
+const epochFreshFor = 10 * time.Minute
 
 // epoch tells on which side of the cluster's recoveries an ID was made. It is the last that was
 // heard, and not the highest, since a cluster may be replaced by one with a lower.

@@ -26,10 +26,11 @@ And a `Buyer` gives its calls their IDs, so they were never renewed, and a new o
 We first looked for a way in which a new client's first request can run at once, and yet be renewed safely. There is none. A first attempt that met a silent proxy, and one that ran before a recovery,
 look the same to the client: silence, and then a 410. Only an answer from before the first copy left tells them apart.
 
-**Fix.** A write without an ID first reads `/v1/caller`, unless the client has had an answer in the last 10 s. The buyers do the same. That read is hedged like any other, so it also finds a proxy that answers.
-The clock now decides only whether to ask. The 10 s are less than a recovery takes, so a client that last heard before the loss asks again.
+**Fix.** A write without an ID first reads `/v1/caller`, unless the client has had an answer in the last ten minutes. The buyers do the same. That read is hedged like any other, so it also finds a proxy that answers.
+The clock now decides only whether to ask. We first asked after 10 s, which is less than a recovery takes, so that a client that last heard before the loss would always ask again.
+But then every shopper without a watch who had thought for 10 s paid a round trip more at her checkout, on every good day, to spare some of them one honest `unknown` after a disaster.
 
-A shopper thinks for longer than that before she presses a button. Asking on a timer would have cost 100,000 reads a second for a million pages. But a page watches, and its stream has a heartbeat every second.
+Asking on a timer would have cost 100,000 reads a second for a million pages. But a page watches, and its stream has a heartbeat every second.
 So a stream tells each new epoch, and the TypeScript client counts whatever a stream brings as an answer. The epoch is a field of its own: a new kind of event would reach programs that do not expect it, and they parse comments as heartbeats.
 
 **Tests.** `client/epoch_test.go`, `epoch.test.ts` and `test_epoch.py`, and `TestAStreamTellsEachNewEpochOnce`.
@@ -37,5 +38,5 @@ So a stream tells each new epoch, and the TypeScript client counts whatever a st
 We also repeated the steps by hand, on ten real proxies. The frozen Python client now gets `unknown`, and the counter stays at 3. On recovered keys, new clients in all three languages and the command line
 wrote past a silent proxy in 1.1 s, where the command had failed after 10 s. Idle ones took about 60 ms. The storefront's bundle, under Node and with a watch open since before the loss, sent only its write.
 
-**Cost.** A client whose first request is a write, or which has been idle for 10 s, pays a round trip to its proxy, and a request of its token's rate. That includes each write of the command line.
-The storefront pays nothing, since it reads and watches first. A write that is under way as a recovery ends, or is the first of a client that heard in the 10 s before, can still get 410. Its outcome is then unknown, and the next write works.
+**Cost.** A client whose first request is a write, or which has been idle for ten minutes, pays a round trip to its proxy, and a request of its token's rate. That includes each write of the command line.
+The storefront pays nothing, since it reads and watches first. A write that is under way as a recovery ends, or is the first of a client that heard in the ten minutes before, can still get 410. Its outcome is then unknown, and the next write works.

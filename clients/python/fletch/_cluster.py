@@ -7,7 +7,7 @@ import uuid
 from . import _clock
 
 RECKON_FOR = 600.0  # how long a told time is counted from. An attempt without a date waits for fresh proof
-EPOCH_FRESH_FOR = 10.0  # only decides when to ask again. A wrong clock can cost a read or a 410, but runs nothing twice
+EPOCH_FRESH_FOR = 600.0  # only decides when to ask again. A wrong clock can cost a read or a 410, but runs nothing twice
 FLOOR_SLACK_MS = 250  # an answer that is only so far behind the floor replaces it, so that the floor stays fresh
 
 

@@ -44,7 +44,7 @@ class Epochs(Case):
         client = self.new_client(self.proxy(silence), proxy, hedge_after=0.1)
         client.put("k", 1)
         proxy.acts = [revived(HIGHEST_EPOCH)]
-        with mock.patch("time.time", lambda now=time.time: now() + 10):
+        with mock.patch("time.time", lambda now=time.time: now() + 600):
             client.put("k", 1)
 
     def test_a_busy_client_asks_for_the_epoch_only_once(self):

@@ -8,7 +8,7 @@ const reckonForMs = 600_000;
 /** An answer that is only so far behind the floor replaces it, so that the floor stays fresh. */
 const floorSlackMs = 250;
 /** This only decides when to ask for the epoch again. A wrong clock can cost a read or a 410, but runs nothing twice. */
-const epochFreshForMs = 10_000;
+const epochFreshForMs = 600_000;
 
 /** A moment on both clocks, since the monotonic one may stop while the device sleeps, and the other may be set back. */
 export class Moment {

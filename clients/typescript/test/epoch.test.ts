@@ -53,7 +53,7 @@ for (const [name, write] of Object.entries(writers)) {
     const { cluster, client } = await revived(t, "1", ["silent", "a"]);
     await write(client);
     cluster.epoch = highestEpoch;
-    idle(t, 10_000);
+    idle(t, 600_000);
     await write(client);
   });
 
@@ -72,7 +72,7 @@ for (const [name, write] of Object.entries(writers)) {
       if (event.type !== "object") continue;
       if (event.version === 2) break;
       cluster.epoch = highestEpoch;
-      idle(t, 60_000);
+      idle(t, 3_600_000);
       cluster.streams.at(-1)!.write(`epoch: ${highestEpoch}\n\n: 1\n\n${state(2)}`);
     }
     await write(client);
