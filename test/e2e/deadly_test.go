@@ -80,13 +80,20 @@ func TestAFollowUpThatKillsOrHangsItsHolderEndsAsFailed(t *testing.T) {
 			_, err = office.Call(within(t), "deadly.plan", client.Call{Write: []string{"note@osaka"}, Args: letter})
 			check(t, err)
 
-			var failed []client.FollowUp
-			for deaths, began := 0, time.Now(); len(failed) == 0; time.Sleep(time.Second) {
+			// A proxy may still hang when another has given the follow-up up, so the dead are started until all answer.
+			deaths := 0
+			restart := func() {
 				for _, name := range deadProxies(c) {
 					deaths++
 					check(t, c.Process(name).Start())
 				}
-				if deaths > 2*len(c.Processes()) || time.Since(began) > 3*longestWait {
+				if deaths > 2*len(c.Processes()) {
+					t.Fatalf("it has caused %d deaths", deaths)
+				}
+			}
+			var failed []client.FollowUp
+			for began := time.Now(); len(failed) == 0; time.Sleep(time.Second) {
+				if restart(); time.Since(began) > 3*longestWait {
 					t.Fatalf("after %v and %d deaths, it has not failed", time.Since(began), deaths)
 				}
 				page, _ := all.ListFollowUps(t.Context(), client.Failed, "", 100)
@@ -95,6 +102,15 @@ func TestAFollowUpThatKillsOrHangsItsHolderEndsAsFailed(t *testing.T) {
 			if len(failed) != 1 || failed[0].Error != followup.Deadly {
 				t.Fatalf("these have failed: %+v", failed)
 			}
+			eventually(t, func() error {
+				restart()
+				for _, p := range c.Processes() {
+					if _, err := connect(t, client.Config{URLs: []string{p.URL}, Token: c.Token, Timeout: 3 * time.Second}).Get(t.Context(), "note@osaka"); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
 			awaitValue := func(key, want string) {
 				eventually(t, func() error {
 					if o, err := office.Get(within(t), key); err != nil || string(o.Value) != want {
