@@ -21,7 +21,7 @@ parsing the header, so golang-jwt's signing methods now do that, and Fletch read
 
 **Fix.** Besides the above, numbers may be in either alphabet of base64, padded or not, with leading zeros added or dropped. Every key that a token may mean is tried, and paid for.
 A fetch that yields any list of keys ends those that are not listed, even if none is left. `fletch issuer add` and the log give a reason for each key that is left out.
-A token without `aud` is judged by its `client_id`, which is Cognito's form.
+A key's `alg` may be in any case, and a name that no standard has restricts nothing. A token without `aud` is judged by its `client_id`, which is Cognito's form.
 
 An empty list still counts as an issuer that is down. The manual has promised that, and a server that has lost its database is likelier than a wish to shut out all users.
 

@@ -41,6 +41,16 @@ func oneName(algorithm string) string {
 	return algorithm
 }
 
+// keysAlgorithm is the algorithm that a key's "alg" stands for. A name of the issuer's own, such as SHA256withRSA, restricts nothing.
+func keysAlgorithm(name string) string {
+	for _, known := range slices.Concat(algorithms, []string{"Ed25519", "HS256", "HS384", "HS512", "none"}) {
+		if strings.EqualFold(name, known) {
+			return oneName(known)
+		}
+	}
+	return ""
+}
+
 // key is one of an issuer's public keys. It, and never a token, decides the algorithm.
 type key struct {
 	id         string
@@ -103,7 +113,11 @@ func readKey(text []byte) (k key, stored []byte, err error) {
 	if err = json.Unmarshal(text, &published); err != nil {
 		return key{id: string(published.ID)}, nil, fmt.Errorf("it is malformed: %w", err)
 	}
-	published.Algorithm = oneName(published.Algorithm)
+	if published.encrypts() {
+		return k, nil, errNotForSignatures
+	}
+	published.Algorithm = keysAlgorithm(published.Algorithm)
+	published.Type = strings.TrimSuffix(published.Type, "-HSM") // Azure's way to say where the private half is
 	if k, err = published.key(); err != nil {
 		return k, nil, err
 	}
@@ -112,6 +126,10 @@ func readKey(text []byte) (k key, stored []byte, err error) {
 		err = fmt.Errorf("it has over %d bytes", maxKeyBytes)
 	}
 	return k, stored, err
+}
+
+func (j jwk) encrypts() bool {
+	return strings.EqualFold(j.Use, "enc") || j.Algorithm == "RSA1_5" || strings.HasPrefix(j.Algorithm, "RSA-OAEP") || strings.HasPrefix(j.Algorithm, "ECDH-")
 }
 
 func (j jwk) key() (k key, err error) {
@@ -144,8 +162,6 @@ func (j jwk) key() (k key, err error) {
 // public has the library check the key's numbers.
 func (j jwk) public() (crypto.PublicKey, error) {
 	switch {
-	case strings.EqualFold(j.Use, "enc") || strings.HasPrefix(j.Algorithm, "RSA-OAEP") || strings.HasPrefix(j.Algorithm, "ECDH-"):
-		return nil, errNotForSignatures
 	case j.Use != "" && !strings.EqualFold(j.Use, "sig"):
 		return nil, fmt.Errorf(`its "use" is %.40q, and not "sig"`, j.Use)
 	case len(j.Private) > 0:
