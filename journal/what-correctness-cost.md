@@ -72,3 +72,39 @@ Every history was right. No cost shows. The new build's runs were a little less 
 | All checkouts, median | 34.2 ms (31.9 to 36.1) | 30.0 (29.1 to 30.2) |
 | All checkouts, slowest 1% | 204 ms (198 to 210) | 196 (191 to 196) |
 | CPU an operation | 1,130 µs (1,111 to 1,131) | 1,076 (1,054 to 1,098) |
+
+## The fixes since the first release
+Did the fixes of wrong answers since 1261a67a slow an ordinary checkout? This is that commit against c2b259a5, with the real shop, on 40 proxies and one otherwise idle machine of 32 cores.
+The newer lab drove both. They ran in turn, without a warm-up, with the seeds 8101, 8102 and 8103.
+
+```sh
+NEW/bin/fletch-lab run workloads/WORKLOAD.json --regions 10 --proxies 4 --scale 0.1 --tls --seed SEED --fletch SIDE/bin/fletch
+```
+
+All twelve histories were right, and every operation was answered. The figures are the last phase's, in the order of the seeds. Waits are in ms.
+
+| `peak` | 1261a67a | c2b259a5 |
+|---|---|---|
+| All checkouts, median | 79.1, 66.6, 68.0 | 69.3, 68.2, 79.5 |
+| All checkouts, slowest 1% | 281, 245, 247 | 251, 248, 283 |
+| Read in the object's region, median | 43.0, 35.8, 37.0 | 37.6, 37.1, 43.3 |
+| CPU an operation, µs | 1,155, 1,197, 1,212 | 1,207, 1,212, 1,154 |
+| The generator was late | no, no, no | no, no, no |
+| Time taken by the machine's host | **8.4%**, 0.2%, 0.2% | 0.2%, 0.1%, **10.2%** |
+
+| `hot-block` | 1261a67a | c2b259a5 |
+|---|---|---|
+| All checkouts, median | 347, 237, 271 | 269, 228, 252 |
+| All checkouts, slowest 1% | 2,016, 852, 706 | 711, 654, 691 |
+| Read in the object's region, median | 93.2, 58.7, 67.9 | 70.3, 56.9, 65.6 |
+| CPU an operation, µs | 823, 925, 898 | 889, 933, 904 |
+| Refusals with 429 | 58,471, 2,014, 487 | 402, 512, 1,358 |
+| Expiries late, slowest 1% | 24,254, 5,647, 4,259 | 3,303, 3,394, 4,382 |
+| The generator was late | **yes** (30 held back), no, no | no, no, no |
+| Time taken by the machine's host | **15.9%**, 0.2%, 1.1% | 2.4%, 0.1%, 0.7% |
+
+No cost shows beyond the old build's range. In the undisturbed runs of `peak` the new median is about 1.5 ms (2%) higher, which two runs of each cannot tell from noise.
+The old build's first `hot-block` was disturbed, so the new build's lead there is no gain.
+
+One difference is steady. A whole pair of runs, with the lab, the set-up and the check, took 4,178, 4,166 and 4,157 s of CPU with the old build, and 4,329, 4,331 and 4,326 with the new: 3.9% more.
+The proxies' CPU for each operation of the last phases does not show that much, and it was not traced.
