@@ -44,6 +44,7 @@ Inside the group nothing can show the difference. But a confirmed write has alwa
 The simulator does not time the new code. Marking an answer and noting it take 31 ns together, and allocate nothing (`BenchmarkMarkOfAnAnswer`). We did not compare real clusters, since the machine was too busy to show so little.
 
 ## What is left
+- We had overlooked witnesses that join after the copies: [bug 395](bug-395-a-witness-that-joined-after-the-copies.md).
 - The model's search with witnesses has one entry or none. With two it did not end in four minutes, so the rule for a deposed leader has only its test.
 - An answer that is still on its way when its origin is asked is not yet known there. It would have to be delayed for longer than the voters' restore and restart.
 - A returning disk that is sent a snapshot from beyond its log's end cannot tell that its history differs, and keeps nothing aside.

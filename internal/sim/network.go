@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/dev/world"
@@ -27,6 +28,7 @@ type Watcher func(from, to *Machine, m wire.Message) bool
 
 type network struct {
 	noise    Noise
+	dialTime time.Duration
 	watchers []*Watcher
 }
 
@@ -169,6 +171,7 @@ func (c *Cluster) deliver(e event) {
 	if !reachable(p.atlas, e.from.id) {
 		if p.atlas.Proxy(e.from.id) == nil {
 			p.inquire()
+			p.meet(e.from)
 		}
 		return
 	}
@@ -195,6 +198,30 @@ func (p *process) inquire() {
 		}
 	})
 }
+
+// meet does what package transport does for a stranger that proves that it has joined. The proof itself is not played.
+func (p *process) meet(from *life) {
+	const membersFirst = time.Second
+	other := from.machine.process
+	if p.meeting || other == nil || other.life != from {
+		return
+	}
+	who := other.atlas.Proxy(from.id)
+	if who.Joined <= atlas.FirstReplicated || who.Joined.Generation() < p.atlas.Version.Generation() || other.atlas.Format.InUse < atlas.SponsorsSince {
+		return
+	}
+	p.meeting = true
+	p.accept(input{call: func(core *node.Node) { core.Meet(node.Newcomer{Name: who.Name, Key: who.PublicKey}) }})
+	p.after(membersFirst, func() {
+		p.meeting = false
+		if theirs := other.atlas; other.running() && p.atlas.Proxy(from.id) == nil {
+			p.accept(input{call: func(core *node.Node) { core.OfferAtlas(theirs) }})
+		}
+	})
+}
+
+// SetDialTime sets node.Config.DialTime for later starts. It is otherwise 0, since messages here need no links.
+func (c *Cluster) SetDialTime(d time.Duration) { c.dialTime = d }
 
 func (e event) decoded() wire.Message {
 	if e.encoded == nil {

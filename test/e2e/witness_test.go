@@ -49,3 +49,81 @@ func TestRealRestoredVotersStopAndSayWhy(t *testing.T) {
 		return err
 	})
 }
+
+// outgrow has a proxy join three whose disks have been copied, and sells a seat through it.
+func outgrow(t *testing.T, key string) (c *cluster, elders []*dev.Process, newcomer *dev.Process) {
+	c = start(t, dev.Options{Regions: 3, Proxies: 1})
+	_, err := c.at("osaka-1").Put(within(t), key, "free")
+	check(t, err)
+	elders = c.Processes()
+	for _, p := range elders {
+		check(t, p.CopyData())
+	}
+	newcomer, err = c.Join("osaka")
+	check(t, err)
+	check(t, newcomer.WaitReady(within(t)))
+	_, err = c.at(newcomer.Name).Put(within(t), key, "sold")
+	check(t, err)
+	return c, elders, newcomer
+}
+
+func restoreAll(t *testing.T, processes []*dev.Process) {
+	for _, p := range processes {
+		p.Pause()
+	}
+	for _, p := range processes {
+		check(t, p.RollBack())
+	}
+	for _, p := range processes {
+		check(t, p.Start())
+	}
+}
+
+func (c *cluster) saysOldDisks(t *testing.T, name string) error {
+	status, err := c.at(name).Status(within(t))
+	if err == nil && !slices.ContainsFunc(status.Outages, func(o client.Outage) bool { return o.Cause == "old_disks" }) {
+		err = fmt.Errorf("the outages at %s are %+v", name, status.Outages)
+	}
+	return err
+}
+
+func (c *cluster) glance(t *testing.T, name, key string) (value string, err error) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	got, err := c.at(name).Get(ctx, key)
+	if err != nil {
+		return "", err
+	}
+	return string(got.Value), nil
+}
+
+func TestRealRestoredProxiesHearAWitnessThatJoinedAfterTheirCopies(t *testing.T) {
+	t.Parallel()
+	const key = "seat@osaka"
+	c, elders, _ := outgrow(t, key)
+	restoreAll(t, elders)
+	for began := time.Now(); time.Since(began) < 10*time.Second; {
+		if value, _ := c.glance(t, "osaka-1", key); value == `"free"` {
+			t.Fatal("the seat is free again")
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	eventually(t, func() error { return c.saysOldDisks(t, "osaka-1") })
+}
+
+// They cannot know of it until then: see the bound in docs/guarantees.md.
+func TestRealRestoredProxiesStopWhenSuchAWitnessComesLate(t *testing.T) {
+	t.Parallel()
+	const key = "seat@osaka"
+	c, elders, newcomer := outgrow(t, key)
+	newcomer.Pause()
+	restoreAll(t, elders)
+	eventually(t, func() error { _, err := c.glance(t, "osaka-1", key); return err })
+	newcomer.Resume()
+	for _, p := range elders {
+		eventually(t, func() error { return c.saysOldDisks(t, p.Name) })
+		if value, err := c.glance(t, p.Name, key); err == nil {
+			t.Fatalf("%s still reads %s", p.Name, value)
+		}
+	}
+}

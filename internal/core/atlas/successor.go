@@ -19,7 +19,7 @@ var ErrSuccessorAnswers = errors.New("the proxy that has replaced it is running"
 // It may join again, as it could with an empty disk. Nothing shows that it is the same machine but its address,
 // and any other must not lie in wait for a moment in which its successor is silent.
 func (a *Atlas) CheckReturn(who *JoinRequest) error {
-	if who.Outlived == 0 || a.hasKey(who.PublicKey) {
+	if who.Outlived == 0 || a.HasKey(who.PublicKey) {
 		return nil
 	}
 	outlived, successor := a.Proxy(who.Outlived), a.ProxyNamed(who.Name)

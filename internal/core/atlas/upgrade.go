@@ -30,7 +30,7 @@ func (a *Atlas) join(who *JoinRequest) error {
 	if err := a.CheckReturn(who); err != nil {
 		return err
 	}
-	if earlier := a.ProxyNamed(who.Name); earlier != nil && !a.hasKey(who.PublicKey) {
+	if earlier := a.ProxyNamed(who.Name); earlier != nil && !a.HasKey(who.PublicKey) {
 		if err := a.checkDispensable(earlier); err != nil {
 			return err
 		}

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "aafea47e6139f31d"
+const goldenDigest = "aadf651295e4affd"

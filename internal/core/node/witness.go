@@ -32,6 +32,7 @@ const (
 // An inquiry waits for every proxy, since any may be the only witness. It excuses one that the atlas called silent
 // before the group's leader reported a mark. That proxy served no client by then, so the mark covers all that it knows.
 // Nor does it wait for a newcomer that has yet to report, which may never have heard of its admission.
+// Both, and those that the atlas has never heard of, get some time if the atlas may have gone back too: see newcomers.
 type witness struct {
 	env      *env.Env
 	replicas *replicaSet
@@ -139,7 +140,7 @@ func (w *witness) AskedSince(id replica.GroupID, since time.Duration) bool {
 		return true
 	}
 	w.wanted[id] = inquiry{since, w.env.Now}
-	if len(w.awaited(id)) > 0 {
+	if c := w.replicas.catchUp; len(w.awaited(id)) > 0 || c.newcomers.awaited(since, c.ledAt) {
 		return false
 	}
 	delete(w.wanted, id)

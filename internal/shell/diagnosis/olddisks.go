@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -49,4 +50,21 @@ func (s *Survey) explainOldDisks(groups []object.ShelfID) client.Outage {
 		outage.Commands = []string{recoverCommand(groups)}
 	}
 	return outage
+}
+
+// Forgotten has the outage of a proxy whose atlas has gone back to before a newcomer joined. That takes no survey.
+func Forgotten(a *atlas.Atlas, newcomer string) []client.Outage {
+	outage := client.Outage{
+		Cause:  string(OldDisks),
+		Groups: []uint32{uint32(theAtlas)},
+		Problem: "This proxy serves nothing. " + newcomer + " has proved that it joined the cluster, but the atlas has never had it. " +
+			"So the atlas's voters run on OLD COPIES of their disks, and may have served old values.",
+		Advice: "Ask " + newcomer + " for `fletch status`, and choose one side. The other's writes since the copies were made are LOST. " +
+			"To keep that side, stop all proxies that this atlas lists, and start them on their newer disks, or else on the same copies again while " + newcomer + " reaches them. " +
+			"To keep this side, stop all proxies that this atlas does not list for good, and then restart each that says this.",
+	}
+	for _, id := range Shelves(a) {
+		outage.Groups = append(outage.Groups, uint32(id))
+	}
+	return []client.Outage{outage}
 }

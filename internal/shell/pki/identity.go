@@ -43,7 +43,12 @@ func NewIdentity(key *Key, a *atlas.Atlas) (*Identity, error) {
 	if proxy == nil {
 		return nil, errors.New("this proxy's key is not in its atlas: empty the data folder to join afresh")
 	}
+	lineage, err := lineageOf(a, proxy)
+	if err != nil {
+		return nil, err
+	}
 	template := proxyTemplate(proxy, forever)
+	template.ExtraExtensions = lineage
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.private.Public(), key.private)
 	if err != nil {
 		return nil, err
@@ -113,7 +118,7 @@ func (i *Identity) PeerConfig() *tls.Config {
 // MostHostBytes bounds the hosts of a proxy's certificate. A handshake has them twice during a rotation, and is bounded too.
 const MostHostBytes = 6 << 10
 
-// largestChain is twice what a member shows during a rotation, beside its hosts.
+// largestChain is more than a member with the longest lineage shows during a rotation, beside its hosts.
 const largestChain = 4 << 10
 
 // checkChainSize refuses what no member shows, and would take many times its size for as long as it is kept parsed.

@@ -15,9 +15,15 @@ const (
 	inquiryDelay = 100 * time.Millisecond
 	// newcomerTimeout is how long a newcomer's connection waits for that atlas.
 	newcomerTimeout = 2 * time.Second
+	// membersFirst is how long members get to bring that atlas, before a sponsored newcomer is asked for its own.
+	membersFirst = time.Second
 	// orphanedAfter is how long without any link, or without catching up, makes a proxy an orphan.
 	orphanedAfter = 2 * time.Second
 )
+
+// DialTime is how long a proxy that runs may take to reach one that has started, and to hand over its atlas:
+// an attempt that was under way, the pause after it, the handshake and membersFirst.
+const DialTime = 5 * time.Second
 
 // atlasFetcher asks a linked peer for a newer atlas when there are signs of one.
 // At most one question is scheduled at a time.
@@ -58,8 +64,8 @@ func (f *atlasFetcher) inquire(source *peer, had atlas.Version) {
 }
 
 // awaitProxy returns an atlas that knows a proxy, or after a while the newest.
-func (f *atlasFetcher) awaitProxy(id object.ProxyID) *atlas.Atlas {
-	for deadline := f.now() + newcomerTimeout; ; {
+func (f *atlasFetcher) awaitProxy(id object.ProxyID, timeout time.Duration) *atlas.Atlas {
+	for deadline := f.now() + timeout; ; {
 		a, replaced := f.table.currentAtlas()
 		if a.Proxy(id) != nil || f.now() > deadline || f.ctx.Err() != nil {
 			return a

@@ -54,6 +54,9 @@ func (s *Handlers) Status(x *Request) *problem.Problem {
 		}
 	}
 	status.Outages = slices.Concat(diagnosis.Unfounded(s.backend.Atlas(), s.self, &stats), status.Outages, diagnosis.Unrestored(s.backend.Atlas()))
+	if stats.Forgotten != "" { // any other advice would be for a side that should not go on
+		status.Outages = diagnosis.Forgotten(s.backend.Atlas(), stats.Forgotten)
+	}
 	if rival := s.rival(); rival != "" {
 		status.Outages = diagnosis.BesideASecondCluster(status.Outages, rival)
 	}
