@@ -221,3 +221,19 @@ func TestAnAtlasWhoseDisksAllWentBackStopsUntilItIsRecovered(t *testing.T) {
 		}
 	})
 }
+
+func TestTheStatusTellsThatTheAtlasWaitsForAWitnessAndOffersNoRemoval(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		voters := atlasVoters(s)
+		dead := doomedShelf{Stage: s}.outsider("frankfurt")
+		dead.Kill()
+		restartAfter(s, 0, voters...)
+		s.Advance(15 * time.Second)
+		outage := outageOf(s, 0)
+		if !strings.Contains(outage.Problem, "All voters of the atlas") || !strings.Contains(outage.Advice, dead.Name) || strings.Contains(outage.Advice, "fletch remove") {
+			t.Fatalf("the status says %+v", outage)
+		}
+		obey(t, s, outage)
+		s.Await("the atlas has a leader", func() bool { return outageOf(s, 0).Cause == "" })
+	})
+}
