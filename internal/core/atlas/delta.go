@@ -66,9 +66,9 @@ func (a *Atlas) Stamp(previous *Atlas) {
 }
 
 // Since returns what has changed after a version. It returns the whole atlas if that may not descend
-// from the version: before FirstReplicated, and across a recovery, there can be several histories.
+// from the version: before FirstReplicated, and across a recovery or a Resumption, there can be several histories.
 func (a *Atlas) Since(base Version) Update {
-	if base < FirstReplicated || base.Generation() != a.Version.Generation() {
+	if base < FirstReplicated || base < a.Resumed.In || base.Generation() != a.Version.Generation() {
 		return a
 	}
 	changes := *a

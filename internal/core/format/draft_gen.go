@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "aadf651295e4affd"
+const goldenDigest = "97c77c531839fd32"

@@ -26,6 +26,7 @@ func (a *atlasReplica) advance() bool {
 		a.controller = nil
 	case !a.leads():
 		a.controller = controller.New(a.set.env, a.group, &a.machine)
+		a.controller.Resumes = a.set.catchUp.ledAt == 0
 		a.set.onLeader(0, a.group)
 		a.set.announce(0, a.group)
 	}

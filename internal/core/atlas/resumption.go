@@ -1,0 +1,58 @@
+package atlas
+
+import (
+	"errors"
+
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//msgp:tuple Resumption
+
+// ResumptionsSince is the cluster version from which an atlas has a Resumption.
+const ResumptionsSince format.Version = 2
+
+// Resumption is the last time that the atlas's voters went on after they may all have had old disks.
+//
+// A witness that nobody waited for may then return with versions that they have forgotten. Were its atlas
+// to count as the newer, it would undo all that has been confirmed since. So the version leaps to one that is
+// taken from the wall clock, above any that a forgotten history can have reached. Whoever has an earlier
+// version is sent the whole atlas, since that version may be of either history.
+type Resumption struct {
+	// From is the last version that the voters had, and In the first after the leap.
+	From, In Version
+	// Proxies and Shelves count those in From.
+	Proxies, Shelves int
+}
+
+const (
+	// versionsPerSecond is far more than a controller makes.
+	versionsPerSecond = 256
+	// highestLeap leaves an eighth of a generation for ordinary versions. The seconds since 1970 reach it in 2089.
+	highestLeap = 7 << (generationShift - 3)
+)
+
+// Resume makes the leap, on an atlas that has just come from Edit.
+func (a *Atlas) Resume(wall object.Millis) {
+	from := a.Version - 1
+	dated := FirstOf(from.Generation()) + min(Version(max(wall, 0)/1000)*versionsPerSecond, highestLeap)
+	a.Version = max(a.Version, dated)
+	a.Resumed = Resumption{From: from, In: a.Version, Proxies: len(a.Proxies), Shelves: len(a.Shelves)}
+}
+
+// Forgot reports whether another version is of a history that this atlas's voters had forgotten when they resumed.
+func (a *Atlas) Forgot(other *Atlas) bool {
+	return a.Resumed.From < other.Version && other.Version < a.Resumed.In
+}
+
+// ErrForgotten stops a proxy whose proxies and shelves may have numbers that the cluster has given to others.
+var ErrForgotten = errors.New("the cluster has gone on from old copies of its disks, and has forgotten proxies or shelves that this disk knows. " +
+	"Keep this data folder, which may have the only copy of some writes, and start the proxy on an empty one")
+
+// CheckReplaces says why a proxy cannot move on to this atlas from an earlier one, or returns nil.
+func (a *Atlas) CheckReplaces(earlier *Atlas) error {
+	if a.Forgot(earlier) && (len(earlier.Proxies) > a.Resumed.Proxies || len(earlier.Shelves) > a.Resumed.Shelves) {
+		return ErrForgotten
+	}
+	return nil
+}
