@@ -22,4 +22,5 @@ Only then are the old store and key moved to `outlived/`, over any earlier ones.
 
 **Tests.** `TestAProxyThatWasWipedReturnsOnACopyFromBeforeThat`, `TestAnOutlivedDiskPutsOutNoSuccessorThatAnswers` and `TestAnOutlivedDiskStaysOutOnceAnOperatorHasRemovedItsName`, on real processes.
 
-**Cost.** The return takes up to 3 s longer than one with an empty disk. The folder keeps one old store. A copy from cluster version 1 still needs an operator, since an old seed would take its request for an ordinary join.
+**Cost.** The return takes up to 3 s longer than one with an empty disk. The folder keeps one old store. At cluster version 1 it still needs an operator, since an old seed would take its request for an ordinary join.
+We first read that version from the old disk, so no copy from before the upgrade returned. It now comes from the peer that tells of the removal (`TestARemovedProxyLearnsTheClusterVersion`).
