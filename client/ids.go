@@ -31,7 +31,9 @@ func (c *Client) LearnEpoch(ctx context.Context) error {
 	if c.epoch.fresh() {
 		return nil
 	}
-	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/caller"}, new(verbatim))
+	read := &request{method: http.MethodGet, path: "/v1/caller"}
+	err := c.do(ctx, read, new(verbatim))
+	c.proxies.favour(read.answeredAt) // or the write would search again, with the time that is left
 	if e, failed := errors.AsType[*Error](err); failed && (e.Status == http.StatusForbidden || e.Status == http.StatusNotFound) {
 		return nil // a gateway that passes only some routes may still pass the write
 	}

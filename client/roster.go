@@ -30,6 +30,18 @@ func (r *roster) avoid(proxy int) {
 	r.failed[proxy] = time.Now()
 }
 
+// favour makes a proxy the first choice, by avoiding those that are listed before it. It ignores an unknown URL.
+func (r *roster) favour(url string) {
+	if proxy := slices.Index(r.urls, url); proxy >= 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for passed := range proxy {
+			r.failed[passed] = time.Now()
+		}
+		r.failed[proxy] = time.Time{}
+	}
+}
+
 func (r *roster) hear(proxy int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

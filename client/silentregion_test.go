@@ -111,6 +111,35 @@ func TestTenSecondsAreEnoughToGetPastASilentRegion(t *testing.T) {
 	})
 }
 
+// A new client reads the epoch first, and has no time to find that proxy twice.
+func TestAFirstWriteGoesToTheProxyThatToldTheEpoch(t *testing.T) {
+	failSoon := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Host == "up" {
+			succeed(w, r)
+			return
+		}
+		time.Sleep(900 * time.Millisecond)
+		unavailable(w, r)
+	}
+	urls := strings.Fields("http://silent1 http://silent2 http://silent3 http://silent4 http://silent5 http://silent6 http://up")
+	for name, config := range map[string]client.Config{
+		"six are silent":                  {URLs: urls, Transport: silentRegion{}},
+		"six are silent, with only 10 s":  {URLs: urls, Transport: silentRegion{}, Timeout: 10 * time.Second},
+		"seven fail after about a second": {URLs: append([]string{"http://a"}, urls...), Transport: inMemory(failSoon)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			config.Token = "t"
+			c, err := client.New(config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := c.Put(t.Context(), "k", 1); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
+
 func TestARefusalBehindASilentRegionLeavesAWriteUnknown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, err := behindSilence{3, unavailable}.client(t, 10*time.Second).Put(t.Context(), "k", 1)

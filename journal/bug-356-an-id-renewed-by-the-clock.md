@@ -33,6 +33,9 @@ But then every shopper without a watch who had thought for 10 s paid a round tri
 Asking on a timer would have cost 100,000 reads a second for a million pages. But a page watches, and its stream has a heartbeat every second.
 So a stream tells each new epoch, and the TypeScript client counts whatever a stream brings as an answer. The epoch is a field of its own: a new kind of event would reach programs that do not expect it, and they parse comments as heartbeats.
 
+At first the write forgot what that read had found, since a proxy is avoided for only 5 s. Behind six silent proxies a new client spent 24 of its 30 s on the read, began again at the first, and often ended as unknown.
+No test saw it, because those of silent proxies had been given clients that knew the epoch. Now the read's answer makes its proxy the client's first choice (`TestAFirstWriteGoesToTheProxyThatToldTheEpoch`, and its twins).
+
 **Tests.** `client/epoch_test.go`, `epoch.test.ts` and `test_epoch.py`, and `TestAStreamTellsEachNewEpochOnce`.
 
 We also repeated the steps by hand, on ten real proxies. The frozen Python client now gets `unknown`, and the counter stays at 3. On recovered keys, new clients in all three languages and the command line

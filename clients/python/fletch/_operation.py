@@ -7,7 +7,7 @@ import time
 from dataclasses import dataclass, field, replace
 
 from ._errors import Failure, FletchError, Refused, Unknown
-from ._proxies import Line, Losses, Proxy, choose
+from ._proxies import Line, Losses, Proxy, choose, favour
 from ._throttle import TURN_SPREAD, Throttle, names_of
 from ._tokens import Tokens
 
@@ -39,6 +39,7 @@ class Request:
     serial: bool = False  # puts off a second attempt while one is under way, since an answer may take seconds
     keys: list[str] = field(default_factory=list)
     about: tuple[str, str] | None = None  # a field of the answer, and the key or name that it must have
+    scouts: bool = False  # a write follows, which has no time to search again for a proxy that answers
 
     @property
     def reads(self) -> bool:
@@ -151,6 +152,8 @@ class Operation:
             del self._under_way[proxy]
             self._throttle.learn(self._names, end, time.monotonic())
             if isinstance(end, bytes):
+                if self._request.scouts:
+                    favour(self._proxies, proxy)
                 return end
             if end.kind.outcome == "rejected":
                 raise end.error(self._id())

@@ -133,3 +133,10 @@ class Line:
                 socket.socket.shutdown(self._sock, socket.SHUT_RDWR)
             except OSError:
                 pass  # it has been closed already
+
+
+def favour(proxies: list[Proxy], proxy: Proxy) -> None:
+    """Makes a proxy the first choice, by avoiding those that are listed before it."""
+    for passed in proxies[: proxies.index(proxy)]:
+        passed.avoid()
+    proxy.failed_at = -math.inf

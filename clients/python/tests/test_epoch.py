@@ -47,6 +47,16 @@ class Epochs(Case):
         with mock.patch("time.time", lambda now=time.time: now() + 600):
             client.put("k", 1)
 
+    @mock.patch("fletch._proxies.AVOID_FOR", 0.3)
+    def test_a_first_write_goes_to_the_proxy_that_told_the_epoch(self):
+        def refuse_slowly(request):
+            time.sleep(0.2)
+            answer(503, {"outcome": "refused", "code": "unavailable"})(request)
+
+        failing = [self.proxy(refuse_slowly) for _ in range(4)]
+        self.new_client(*failing, self.proxy(revived("1"))).put("k", 1)
+        self.assertFalse(any(any(writes(proxy)) for proxy in failing))
+
     def test_a_busy_client_asks_for_the_epoch_only_once(self):
         for act in stored, revived("0"):
             proxy = self.proxy(act)

@@ -30,3 +30,9 @@ export function choose(proxies: Proxy[], own: Losses, now: number, preferred?: s
   const compare = (a: Proxy, b: Proxy) => steps(a) - steps(b) || avoidedMs(a) - avoidedMs(b);
   return proxies.find((p) => p.url === preferred && avoidedMs(p) === 0) ?? proxies.reduce((a, b) => (compare(b, a) < 0 ? b : a));
 }
+
+/** Makes a proxy the first choice, by avoiding those that are listed before it. */
+export function favour(proxies: Proxy[], proxy: Proxy, now: number): void {
+  for (const passed of proxies.slice(0, proxies.indexOf(proxy))) passed.failedAt = now;
+  proxy.failedAt = -Infinity;
+}

@@ -88,3 +88,21 @@ for (const [name, write] of Object.entries(writers)) {
     await write(client);
   });
 }
+
+test("a first write goes to the proxy that told the epoch", async (t) => {
+  const written: string[] = [];
+  const [now, realNow] = [{ ahead: 0 }, performance.now.bind(performance)];
+  t.mock.method(performance, "now", () => realNow() + now.ahead);
+  const server = createServer((request, response) => {
+    const proxy = request.url!.split("/")[1]!;
+    if (request.method !== "GET") written.push(proxy);
+    if (proxy === "up") return void response.end('{"version":7}');
+    now.ahead += 3_000; // so the first failure is forgotten before the last
+    response.writeHead(503).end('{"outcome":"refused","code":"unavailable"}');
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  const urls = ["a", "b", "c", "up"].map((name) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${name}`);
+  await new Client({ urls, token: "t", hedgeAfterMs: 20_000 }).put("k", 1);
+  assert.deepEqual(written, ["up"]);
+});
