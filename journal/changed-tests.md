@@ -329,3 +329,96 @@ Somebody who did not write it found it at least as strict as at 2780331, and lik
 ## The race detector's timeout
 On a busy machine `internal/sim` passed under the race detector in 1,197 s, where `go test` allowed a package 1,200. That allowance is now 40 minutes. No test's own limits change: the simulator's are in simulated time.
 The pinned seed of bug 313 is left out of race builds, like that of bug 345. `make test-all` runs both.
+
+## From 1261a67a on
+Each verdict is by somebody who did not write the change, and mostly by reading. "Same" means that the test keeps its name. Tests that only lost a `knownbug` mark, gained a demand or followed a signature are not listed.
+
+**These remain weaker.**
+
+| What | What is no longer checked |
+|---|---|
+| The simulator's operator, `confirmForLostWitnesses` | It confirms disks when restarted voters wait for any dead or wiped proxy. So random seeds cannot see a wait for a proxy that should have been excused, and only `TestRestartedVotersWaitForNoProxyThatWasSilentBefore` can. It also hides the new wait of three voters that restart beside an unrelated death |
+| `TestAfterAPowerCutTheAtlasSpeaksForAMissingProxy` | Resuming without an operator while a proxy is missing. That promise was given up for [bug 3](bug-03-outdated-voters.md) |
+| Six tests that now run at cluster version 1 | `TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk` has no counterpart at version 2, nor has the leaving proxy of `TestTheAtlasIsRecoveredByTwoProxiesThatAreUp` |
+| The three tests of bug 300 | After `recover-atlas`, what had moved from a successor in doubt is in no list. The report says `incomplete` |
+| `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`, `frozen-wall-watch` | With both clocks frozen they judge the watcher's lease, and not the proxy's own `stale` |
+| The clients' tests of an idle client's epoch | They idle for ten minutes, where they first had 10 s. A client that heard less long ago may get one 410 after a recovery |
+| The clients' scripted proxies | They give `sure_for`. A proxy of the first release does not, so most of its refusals of a write are now "unknown" |
+| The lab's `held_back` | It leaves out a whole wait in line for a proxy that fell silent. Latencies still count it |
+| `TestRecoveryStopsExpectingAParcelThatWillNeverCome` | It allows one second more, since the shelf now learns from the published report |
+| `TestUpgradeUnderLoadAndBackFailsNoOperation` | A restore into a cluster that was raised from version 1 |
+
+### Old disks and one cluster (bugs 3, 289, 390)
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| `TestAfterAPowerCutTheAtlasSpeaksForAMissingProxy` | `TestAfterAPowerCutTheStatusLeadsOutOfTheWaitForAMissingProxy` | It demanded bug 3 | As strict on safety; see above |
+| `TestWitnessesAllowForAsManyOldDisksAsAShelfOutvotes` | `TestWitnessesAllowForAnyNumberOfOldDisks` | Only all proxies suffice | Stricter |
+| `TestAProxyReturnsWithItsOwnAnOldOrAnEmptyDisk` | same, and two `TestAnOutlivedDisk…` | A copy from before a wipe now returns | Stricter |
+| `confirmForTheLost` | also `confirmForLostWitnesses` | Seeds 144, 153 and 182 demanded bug 3 | Weaker |
+| `TestOneOfTwoSidesThatRemovedEachOtherExits` | `TestOnlyTheSideWithMostOfTheRollGoesOn`, `TestTwoRecoveriesAtOnceThatGiveEachOtherUpEndInOneCluster` | An expected failure that began from a split | Stricter |
+| `TestNoShelfIsRecoveredBesideASecondCluster` | same at version 1, and `TestAMinorityGoesOnOnlyAsANewCluster` | A minority is refused earlier | Had been removed, and is back |
+| `TestAMinorityConfirmsNoLossOfRightsHoweverLongItIsCutOff` | same | A minority removes nobody | Stricter |
+| `TestTheStatusLeadsOutOfAWaitForMostProxies` | same | Eight of fifteen return, since five cannot go on | As strict |
+| `TestAMinorityIsWarnedBeforeItIsAdvisedToRecoverTheAtlas`, `TestTheOnlyProxyThatIsUp…`, `TestTheAtlasIsRecoveredByTwo…`, `TestAShelfThatWasLostWithTheAtlasKeepsItsTrueVoters`, `TestARegionThatHadHalfOfTheProxiesCanBeReplaced`, `TestAnAtlasThatHasLostMostProxies…` | same, at version 1 | A minority must go on in them | As strict there; see above |
+| `joins-after-recovery`, `joins-during-recovery` | same, on 15 proxies | Two of six cannot recover the atlas | No longer proved the joins; mended |
+| `TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack` | same | Its set-up may be refused | As strict |
+
+### Permits, revocations and watches (bugs 34, 67, 103, 161)
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| `TestShelvesThatAreCutOffFromTheAtlasStopBeforeTheyAreRecovered` | `TestAMinorityGivesUpNoShelf`, `TestARecoveryWaitsUntilMostProxiesKnowOfTheLoss` | Two copies are excluded from the other end | Stricter |
+| `TestShelvesThatStoppedWithTheAtlasResumeWhenItIsRecovered`, `TestAPermitThatDoesNotArriveIsNamed` | same | They also withhold pongs, the new source of permits | As strict |
+| `TestAnAtlasWithoutAQuorumIsNamedAndCured` | same | `no_permit` is no longer a cause | As strict |
+| `TestARestartAfterARegionIsLostIsForetoldNamedAndCured` | same, and `TestWithHalfOfTheProxiesDownAllStopsAsForetold` | Not every shelf stops, so its key is on one that does | Had lost a comparison; mended |
+| `TestTheCommandThatStatusPrintsBringsWritesBack` | same | It demanded bug 34 | Had lost `fletch_ready 0`; mended in the API's tests |
+| Four stories, two `TestARevokedAdminToken…`, `restart-regions-token` and its kin, `revoked-admin` | same | Their set-ups revoke beside stranded shelves, and take "in force" | As strict: that comes no later than the old success, and other tests demand the confirmation |
+| `ask-again` | same, on 15 proxies, with longer pauses | Half of the proxies now refuse, so a stranded shelf gives its "unknown" | As strict; an endpoint's removal is tried only as a refusal |
+| `TestAWriteThatHasRunIsNotRefusedForAnothersAttempt` | same | It picks messages by ID | As strict |
+| `TestAProxyThatWasFrozenDoesNotMakeAWatchBeyondItLive`, `TestLateMessagesKeepNoStreamLive`, and five tests of freezes and cuts | same | The gate hid eleven breakages from them | Stricter, with the same times |
+| `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`, `frozen-*watch` | same | No proxy can notice a freeze of both clocks | Stricter in the other cases, with its 5 s split in two; see above |
+| The Go client's mock `beating`; lab/watchers | same | Heartbeats grant leases | As strict |
+
+### Recovery (bugs 69, 313, 329, 345, 410 to 414)
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| `TestAnIDFromClocksThatAreAheadWaitsUntilItsDateIsSaved` | `TestARecoveryWaitsForNoClock` | Epochs replace saved dates | As strict |
+| `TestAnIDDoesNotRunAgainThoughTheGrantorThatSavedItsDateWasRecovered` | `TestAnIDOfALaterEpochDoesNotRunAgainAfterTheNextRecovery` | The same | As strict |
+| `TestANewDateIsReportedAtOnce`, `TestAPermitKeepsTheDatesThatWereSavedLast`, `TestARecoveryShutsOutTheDatesThatItIsTold` | `TestNoShelfRunsAnIDOfAnEpochThatItHasNotReached`, `TestTheEpochRisesThoughLossesAreForgotten` | The same | Rightly removed |
+| `TestAnIDDoesNotRunAgainThoughAllVotersAreLost`, `TestAnIDDatedAheadDoesNotRunAgainAfterARecovery` | same, with one case each | Their second cases withheld dates | As strict |
+| `TestAnIDDoesNotRunAgainAfterARecoveryThoughTheLostShelfsClocksWereAhead`, id_runs_twice.py | same | They retry only once the date is acceptable | Stricter |
+| The simulator's checker | same | Wrong clocks excuse no ID | Stricter |
+| `TestARecoveryGetsOnThoughItsTermsAreShort` | same, as a story | It used the old coordinator's fields | Stricter |
+| `TestWhatALostSuccessorRevivedIsReported`, `TestAnAbsenceThatALostSuccessorLeftIsALoss`, `TestWhatNoLostSuccessorHadReachedIsRevived`, `lost-successor` | `TestASuccessorThatIsLostWithItsWholePlanLeavesNoTrace`, `TestNothingOfAPlanIsSeenUntilItIsApproved`, `TestWhatASuccessorInDoubtHasLeft`, and the same scenario | Nothing leaves a successor before its report | As strict, except after `recover-atlas` |
+| Seven tests of rounds, watches and inventories, and `TestGoldenInventories` | `TestAPlanHasItsPropertiesWhateverSurvives`, `TestAnInventoryThatIsGoneCostsANewCut` | Rounds are gone | Rightly removed |
+| Four tests of `decide` | `TestWhatLiveShelvesKnowDecidesAName`, and the test of properties | A new planner | Had lost the floor and the exact horizon; mended |
+| `TestNothingIsRevivedUntilPermitsHaveRunOut`, `TestARecoveryWaitsForEveryLiveShelfAndSaysForWhich` | `TestARecoveryWaitsForEveryLiveShelfAndThenForItsPermits` | The controller waits now | As strict |
+| The tests of bugs 254, 325, 327 and 344 | same, and `TestASurvivorThatDiesWhileItSendsIsNamed` | New types | Had lost half of 325; mended |
+| `TestRecoveryOutlivesItsLeaders`, `TestASurvivorAnswersOnlyOnceItsFreezeIsOnDisk`, `TestWhatASuccessorHasRevivedIsCountedOnce` | same | New messages, and a hidden successor | As strict |
+| `TestAShelfThatIsLostMeanwhileJoinsTheRecovery` (new) | `TestAShelfThatIsLostMeanwhileLeavesAWholePlanAlone` | To discard a whole plan can lose data | As strict: both reports are exact, and both shelves must take writes |
+| `TestAVoterThatReturnsHoldsAPlanUpUntilItHasToldItsLog` (new) | same | An approval may be taken, but the plan must wait and name the voter | As strict: the newer value must still win |
+
+### Clients and the API (bugs 350 to 356)
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| The API tests' `head` and `readReply`, their fake's receipts, `TestBadInputNeverReachesTheCore`, `TestAWatchMayHaveTheMostKeysOfTheGreatestLength`, `TestARollbackFromAnotherVersionChangesNothing`, `TestEveryActOfAnAdminIsLoggedOnceWithHerName`, `TestAForgedTokenPaysForEachValueInIt` | same | New limits, and a new rule for resent requests | As strict at the new limits |
+| Scripted proxies | same | They give `sure_for` and `versions` | As strict for today's proxies; see above |
+| `TestIDsHaveTheEpochAndOnlyAFreshOwnOneIsRenewed` and its twins (new) | epoch_test.go, epoch.test.ts, test_epoch.py | It demanded bug 356 | Stricter |
+| Scripted tests of a write's attempts | same, with clients that know the epoch | A new client reads first | **Had hidden a fault:** a new client's write no longer got past six silent proxies. The three clients are mended, and `TestAFirstWriteGoesToTheProxyThatToldTheEpoch` and its twins use new ones |
+| `startRelay`, `sharedLink`, the scenario `cli`, the browser's relay, and the fakes of allot and the command line | same | They let the read of the epoch pass | As strict: each fault still hits the write, which it would otherwise miss |
+| `TestTheShippedBalancersKeepRefusals…` (new) | same | Its write has an ID | As strict: the write meets the refusal again |
+| The tests of an idle client (new) | same | Ten minutes for 10 s, so that no checkout pays for the read | They follow a weaker promise. Nothing runs twice |
+
+### The rest
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| `TestAFollowUpThatKillsOrHangsItsHolderEndsAsFailed` | same | A proxy that still hung when the follow-up was given up was never started again. That is bug 33, and failed 3 of 32 runs at 1261a67a and 3 of 9 since | As strict on its promise: the limit on deaths also covers the last, and every proxy must answer. It may wait 90 s more for that. Bug 33 keeps its own tests |
+| `TestTheStatusTellsOfFullMemoryAfterTheLastRefusal` (new) | same | It fills memory again if logs have shrunk | As strict: the warning must be there as the refusals end |
+| `TestGoldenFilesChangeOnlyWithTheLayout` | `TestTheDraftChangesWithEveryChangeOfFormat`, `TestTheFirstReleaseStaysAsItWas` | It skips after a release | As strict |
+| `TestGoldenDataFoldersStillServe`, `TestGoldenLogsGiveTheSameStates`, `TestUpgradeByTheRecipeLeavesTheOldGoldenFilesAlone` | same | Version 1 is released | Stricter, or as strict. Kinds of change with `since` need no kept log |
+| `TestUpgradeUnderLoadAndBackFailsNoOperation` | same, and `TestUpgradeToTheNextReleaseFailsNoOperation` | It starts from the real release | Stricter, but see above |
+| `TestTheLastReleasesCommandLineWorksNewProxies` (new) | same | It polls a listing that may miss a follow-up | Sound |
+| `TestCIRunsTestAll` | `TestCIRunsEveryTest`, `TestCIRunsEveryTargetThatChecksSomething` | It looked for one word | Stricter |
+| The API's tests, `TestEveryBreakageStillApplies`, the documents' `files` | same | The package was split, and the table of rules is printed on demand | As strict. Three rewritten breakages of the API were not judged |
+| The storefront's Go tests | storefront_test.star | `fletch test` replaces their stand-in for a cluster | Stricter, but timers are counted after her calls only |
+| Tests of the shop and the lab | same, naming the plain shop | The default shop now has timers | As strict. The timed shop has fewer tests |
+| The browsers' `click`, `TestCompileErrors`, the lab's fake and its comparison of a backup | same | They follow the product | As strict |

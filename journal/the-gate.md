@@ -54,7 +54,7 @@ A half is every second test, so a new test needs no list.
 | six lanes and the computation; the longest lane decides | 13 to 15 |
 | `quiet` | 6 |
 
-With this round's new tests, `slow-1`, `slow-2` and `test-e2e` took 447, 536 and 566 s, all three on the same four processors. The halves of `quiet` took 269 and 346 s, and passed side by side on four.
+With the tests that format 2 added, `slow-1`, `slow-2` and `test-e2e` took 447, 536 and 566 s, all three on the same four processors. The halves of `quiet` took 269 and 346 s, and passed side by side on four.
 The whole gate had not been run when this was written. Each run ends with a table of its stages, which replaces these sums.
 
 ## Nothing is left out
