@@ -14,6 +14,9 @@ type Recovery struct {
 	// It also numbers the plan, and may change until the recovery is Done.
 	Successor uint32 `json:"successor"`
 	Done      bool   `json:"done"`
+	// BetterLogs are proxies whose logs the plan cannot use, since it may have the only copy of those of AwaitedProxies.
+	// It is held until those return, or these are given up.
+	BetterLogs []string `json:"better_logs,omitempty"`
 	// AwaitsApproval says that the rest is a plan, which takes effect only after ApproveRecovery.
 	AwaitsApproval bool `json:"awaits_approval,omitempty"`
 	// AwaitedShelves and AwaitedProxies have kept the successor waiting for some seconds.

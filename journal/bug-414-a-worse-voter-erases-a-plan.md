@@ -13,4 +13,4 @@ Found by: a tester of the rebuilt recovery, on real processes. It was never rele
 **Tests.** `TestAWorseSurvivorLeavesAWholePlanAlone`, `TestAShelfThatIsLostMeanwhileLeavesAWholePlanAlone`, `TestAVoterThatReturnsHoldsAPlanUpUntilItHasToldItsLog`.
 
 **Cost.** That later shelf waits for the first plan's approval, and then for a fence of its own.
-A plan for several shelves is still replaced as a whole when one of them gets a better log. If another's survivor has died since, the operator must then give that up, though the first plan had its data.
+This left two more ways to discard the only copy: [415](bug-415-a-better-log-erases-another-shelf.md) and [416](bug-416-a-silent-successor-is-erased.md).

@@ -83,6 +83,9 @@ func (w recoveryWatch) await(ctx context.Context, id uint32) (client.Recovery, e
 		if len(r.Unfenced) > 0 && time.Since(began) > patience {
 			return r, unfencedError(r.Unfenced)
 		}
+		if len(r.BetterLogs) > 0 && time.Since(began) > patience {
+			return r, heldPlanError(&r)
+		}
 		if err == nil && r.Successor == 0 && time.Since(began) > patience {
 			return r, hinted(errors.New("the recovery has begun, but too few proxies are up for a successor"),
 				"start or join proxies until three regions have one; the recovery then goes on by itself")
@@ -94,7 +97,7 @@ func (w recoveryWatch) await(ctx context.Context, id uint32) (client.Recovery, e
 			if news != said {
 				said = news
 				out.note("%s", news)
-				if len(r.AwaitedProxies) > 0 {
+				if len(r.AwaitedProxies) > 0 && len(r.BetterLogs) == 0 {
 					out.note("%s", awaitedProxyAdvice)
 				}
 			}
@@ -112,6 +115,13 @@ func unfencedError(shelves []uint32) error {
 	return hinted(fmt.Errorf("the recovery has begun, but shelves %v may still be serving, since none of their voters answers", shelves),
 		fmt.Sprintf("start one of those voters, or make sure that all have stopped for good and run `fletch recover %s --assume-stopped`, with no other shelf. "+
 			"That gives up their disks and MAY LOSE every object", strings.Trim(fmt.Sprint(shelves), "[]")))
+}
+
+func heldPlanError(r *client.Recovery) error {
+	return hinted(fmt.Errorf("plan %d is held: proxies %v have better logs than it was made from, but it may have the only copy of the logs of %v",
+		r.Successor, r.BetterLogs, r.AwaitedProxies),
+		fmt.Sprintf("start %v with their disks, and a new plan uses all the logs. If they are gone for good, stop %v, keep their data folders, "+
+			"and `fletch remove --force` them. This plan then goes on, WITHOUT the writes that only those folders have", r.AwaitedProxies, r.BetterLogs))
 }
 
 // obstacleToRecovery finds a stranded shelf that the successor waits for, since only the operator can end that wait.

@@ -82,15 +82,16 @@ func (p recoveryPlanner) hiddenSuccessor() *atlas.Shelf {
 }
 
 // outdated reports whether a better log has turned up than a successor's inputs have, or these can no longer be read.
-// Nothing else discards a whole plan, which may be the only copy left of its survivor's writes.
+// A whole plan needs its inputs no more, and stays while it may be the only copy of one.
 func (p recoveryPlanner) outdated(successor *atlas.Shelf) bool {
-	best, _ := surveyLoss(p.plan, successor.Inputs.Lost())
-	better := func(now atlas.Source) bool { return now.Outranks(successor.Inputs.Source(now.Shelf)) }
+	if len(irreplaceable(p.plan, successor)) > 0 {
+		return false
+	}
 	givenUp := func(source atlas.Source) bool {
 		return source.Survivor != 0 && !p.next.Awaits(p.next.Shelf(source.Shelf), source.Survivor)
 	}
 	unreadable := p.news.shelf(successor.ID).Spoiled || slices.ContainsFunc(successor.Inputs.Sources, givenUp)
-	return slices.ContainsFunc(best, better) || successor.Recovery == nil && unreadable
+	return len(betterLogs(p.plan, successor)) > 0 || successor.Recovery == nil && unreadable
 }
 
 // createSuccessor adds a shelf at the first lost one's home, or as near as can be. It returns 0 if too
@@ -120,6 +121,7 @@ func (p recoveryPlanner) awaitFence(successor *atlas.Shelf, lost []object.ShelfI
 }
 
 // awaitPlan reports whether the plan is whole, and every survivor that has turned up since the inputs has told what it has.
+// A plan that can neither be replaced nor use a better log is held, since its publication would erase that log.
 func (p recoveryPlanner) awaitPlan(successor *atlas.Shelf) bool {
 	news := p.news.shelf(successor.ID)
 	if successor.Recovery == nil && news.Recovery == nil {
@@ -129,8 +131,15 @@ func (p recoveryPlanner) awaitPlan(successor *atlas.Shelf) bool {
 	set(p.plan, &successor.Recovery, cmp.Or(successor.Recovery, news.Recovery))
 	_, missing := surveyLoss(p.plan, successor.Inputs.Lost())
 	late := slices.DeleteFunc(missing.Proxies, func(id object.ProxyID) bool { return slices.Contains(successor.Inputs.Surveyed, id) })
-	p.showWait(successor, (&atlas.WaitingOn{Proxies: late}).OrNil())
-	return len(late) == 0 && p.news.led(successor.ID)
+	wait := &atlas.WaitingOn{Proxies: late, BetterLogs: betterLogs(p.plan, successor)}
+	if len(wait.BetterLogs) > 0 {
+		wait.Proxies = irreplaceable(p.plan, successor)
+	}
+	if successor.Stranded {
+		wait.Shelves = []object.ShelfID{successor.ID}
+	}
+	p.showWait(successor, wait.OrNil())
+	return successor.WaitingOn == nil && p.news.led(successor.ID)
 }
 
 func (p recoveryPlanner) showWait(successor *atlas.Shelf, waitingOn *atlas.WaitingOn) {

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "97c77c531839fd32"
+const goldenDigest = "231afd9419890077"

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // The cases that the random worlds of plan_test.go cannot judge, or do not have: express parcels, and logs that were overwritten.
@@ -180,6 +181,26 @@ func TestWhatASuccessorInDoubtHasLeft(t *testing.T) {
 	f.addSurvivor(unserved(only))
 	if o := f.loadAtOnce().Objects.Peek(key); string(o.Value) != "2" {
 		t.Errorf("a plan whose survivor is gone is passed over for %+v", o)
+	}
+}
+
+// Shelf 2 is a successor in doubt, with a plan for shelves 1 and 3. Since then 1 has got a better survivor, and 3 has lost its own.
+func TestABetterLogCountsThoughAPlanInDoubtHasTheOnlyCopyOfAnotherShelf(t *testing.T) {
+	if knownbug.Fails(t, 417, `the plan's "old" outranks the better log`) {
+		return
+	}
+	plan := shelf.Revival{
+		Objects: []*object.Object{{Key: key, Value: []byte("old"), Moves: 1 << 40}},
+		Report:  atlas.RecoveryReport{Sources: []atlas.Source{{Shelf: 1}, {Shelf: 3, Term: 3}}, Through: key},
+	}
+	f := newFixed()
+	f.Unreported = []object.ShelfID{2}
+	f.addSurvivor(holding(1, shelf.Revival{Objects: at(5)}))
+	f.addSurvivor(replay(2, entry(shelf.Change{Revive: &plan})))
+	f.Sources[0].Term++
+	f.Sources = append(f.Sources, atlas.Source{Shelf: 3})
+	if o := f.loadAtOnce().Objects.Peek(key); string(o.Value) != "1" {
+		t.Errorf("the plan's %q outranks the better log", o.Value)
 	}
 }
 

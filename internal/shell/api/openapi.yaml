@@ -1245,6 +1245,7 @@ components:
               inherited_from: {type: array, items: {type: integer}, description: "The retired or lost shelves that it had taken over. If the survivor missed that, their objects are lost and in no list, however old."}
         successor: {type: integer, description: "The new shelf, and the number of the plan. It is 0 until there is one, and may change until the recovery is done."}
         done: {type: boolean}
+        better_logs: {type: array, items: {type: string}, description: "Proxies whose logs the plan cannot use, since it may have the only copy of those of the awaited proxies. It is held until those return, or these are given up."}
         awaits_approval: {type: boolean, description: "The rest is a plan, of which nothing takes effect until it is approved."}
         awaited_shelves: {type: array, items: {type: integer}}
         unfenced: {type: array, items: {type: integer}, description: Lost shelves that may still be serving. Start one of their voters or recover them with assume_stopped.}

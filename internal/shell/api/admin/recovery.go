@@ -108,6 +108,7 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 	for _, id := range waitingOn.Unfenced {
 		r.Unfenced = append(r.Unfenced, uint32(id))
 	}
+	r.BetterLogs = n.proxies(waitingOn.BetterLogs)
 	r.AwaitsApproval = successor != nil && n.AwaitsApproval(successor)
 	if r.Done || r.AwaitsApproval {
 		r.Horizon = time.UnixMilli(int64(found.Horizon)).UTC()
