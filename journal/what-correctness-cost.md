@@ -108,3 +108,29 @@ The old build's first `hot-block` was disturbed, so the new build's lead there i
 
 One difference is steady. A whole pair of runs, with the lab, the set-up and the check, took 4,178, 4,166 and 4,157 s of CPU with the old build, and 4,329, 4,331 and 4,326 with the new: 3.9% more.
 The proxies' CPU for each operation of the last phases does not show that much, and it was not traced.
+
+### A rough day
+The same command and machine size, with 1d8417b0 as the new build. The old build ran only once, for want of time, so this shows that the new one is right, and says little about which is faster.
+
+| `rough-day` | 1261a67a, seed 8201 | 1d8417b0, seeds 8201, 8202, 8203 |
+|---|---|---|
+| The run | **failed** | right, right, right |
+| Never answered | 13 | 0, 0, 0 |
+| Waited over 1 s | 6.6% | 5.7%, 6.6%, 7.5% |
+| All checkouts, median | 141 | 135, 131, 139 |
+| All checkouts, slowest 1% | 11,272 | 9,228, 10,494, 12,805 |
+| Read in the object's region, median | 58.7 | 56.3, 54.7, 57.8 |
+| CPU an operation, µs | 1,088 | 1,061, 1,086, 1,065 |
+| Stall when a tenth of the proxies are killed | 1,389 | 1,652, **22,334**, 1,995 |
+| Stall when the sale's holder is wiped | 1,923 | 1,666, 1,927, 1,892 |
+| Stall when it is rolled back | 1,623 | 1,587, 1,672, 2,026 |
+| Stall when it is slow | 4,294 | 4,805, 5,014, 3,721 |
+| Stall when all are killed | endless | 21,730, 19,334, 28,383 |
+| **The generator's lateness**, slowest 1% | 342 | 335, 324, 448 |
+| Operations that it held back | 157,993 | 138,825, 143,790, 173,341 |
+| Time taken by the machine's host | 0.8% | 1.3%, 0.4%, 1.5% |
+
+The generator was late in every run, so the waits are too long by an unknown amount. The old build had two violations. Two of its proxies' logs said that their disks' proxies had been removed,
+and at least one exited for that, as in [bug 390](bug-390-a-copy-from-before-a-wipe.md).
+
+The stall of 22 s was not traced, and the old build did not play that seed. The four proxies stay dead for 15 s, and redundancy was back only after 17 s, against 10 in the other runs. So they may have been a majority of one shelf.
