@@ -202,6 +202,28 @@ func TestRecoveryFindsAnObjectThatWasLostInTheOutbox(t *testing.T) {
 	m.end()
 }
 
+// A rebuilt bucket points to the giver of a parcel that is on its way, so the giver must still have its forward.
+func TestABucketHearsOfAMoveOnlyOnceItHasEnded(t *testing.T) {
+	m := newLostShelf(t, 4)
+	key := m.keyIn("a", false)
+	m.put("osaka-1", key, "1")
+	m.Advance(10 * time.Second)
+	held, told := true, false
+	m.Watch(func(from, _ *Machine, message wire.Message) bool {
+		if update, ok := message.(*wire.UpdateDirectory); ok && update.From == m.shelf {
+			told = told || slices.ContainsFunc(update.Arrows, func(a object.Arrow) bool { return a.Key == key })
+		}
+		_, parcel := message.(*wire.Parcel)
+		return !held || !parcel || from != m.voters[0]
+	})
+	m.require(!m.Put("frankfurt-1", key, "2").Outcome.Status.Ran(), "the parcel got through")
+	m.Advance(10 * time.Second)
+	m.require(!told, "the bucket hears of a parcel that has not been taken")
+	held = false
+	m.require(m.Until(time.Minute, func() bool { return told }), "the bucket never hears of the move")
+	m.end()
+}
+
 // The giver's log still has the object, and only the lost shelf knew that it went on.
 func TestRecoveryLeavesNoCopyWithAnExpressGiver(t *testing.T) {
 	m := newLostShelf(t, 5)
