@@ -12,4 +12,4 @@ Found by: a tester of the rebuilt recovery, on real processes. It was never rele
 
 **Test.** `TestAPlanThatHasNeverServedDoesNotOutrankABetterSurvivor`, `TestWhatASuccessorInDoubtHasLeft`, `TestHalfAPlanKeepsItsObjectsAndDeniesNoOthers`.
 
-**Cost.** A plan for several shelves is kept or dropped as a whole. If one of its survivors is gone, a better log of another shelf is not used ([bug 417](bug-417-a-plan-in-doubt-hides-a-better-log.md)). Half a plan is always dropped.
+**Cost.** A plan for several shelves is kept or dropped as a whole. If one of its survivors is gone, a better log of another shelf cannot be used, and the next plan is held ([bug 417](bug-417-a-plan-in-doubt-hides-a-better-log.md)). Half a plan is always dropped.

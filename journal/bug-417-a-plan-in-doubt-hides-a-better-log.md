@@ -1,14 +1,20 @@
-# Bug 417: a plan in doubt that has the only copy of one shelf outranks a better log of another
+# Bug 417: a plan in doubt that had the only copy of one shelf outranked a better log of another
 
-State: open
+State: fixed
 
-Found by: reading the fix of [bug 411](bug-411-an-unpublished-plan-outranks-a-survivor.md). It has not been played on real processes
+Found by: reading the fix of [bug 411](bug-411-an-unpublished-plan-outranks-a-survivor.md). It was never released, and has not been played on real processes
 
-**How it shows.** A whole plan covers two shelves, and its successor is recovered before it has served. One shelf's survivor has died, and the other has got a better one.
-The next plan has the first plan's values for both. The report names the better log, and the publication erases it.
+**How it showed.** A whole plan covered two shelves, and its successor was recovered before it had served. One shelf's survivor had died, and the other had got a better one.
+The next plan had the first plan's values for both. The report named the better log, and the publication erased it.
 
 **Cause.** A plan in doubt is kept or dropped as a whole, and its counts have leapt.
 
-**A way to mend it.** Hold the next plan as in [bug 415](bug-415-a-better-log-erases-another-shelf.md). For that the controller must know the first plan's sources, which the atlas drops when it gives the successor up.
+**Fix.** A plan that keeps an earlier one names that plan's sources in its report, since its values come from those. The controller compares the proxies' logs with the report, and so holds
+the plan as in [bug 415](bug-415-a-better-log-erases-another-shelf.md). If the missing survivor returns, the next plan drops the first, and uses both logs.
 
-**Test.** `TestABetterLogCountsThoughAPlanInDoubtHasTheOnlyCopyOfAnotherShelf`, an expected failure.
+We first meant to keep the first plan's sources in the atlas. But a recovered atlas may never have known them, whereas the plan's own log always does.
+We did not rank shelf by shelf, since a plan does not say which shelf an object came from.
+
+**Tests.** `TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog`, `TestAPlanNamesTheLogsThatAPlanInDoubtWasMadeFrom`. They replace the expected failure, which asked the planner alone for the better log's value.
+
+**Cost.** As in bug 415, the operator cannot prefer the better log if the other survivor is gone for good. And any awaited voter of that shelf that has not told the controller its log is listed with the better ones.

@@ -378,7 +378,7 @@ Each verdict is by somebody who did not write the change, and mostly by reading.
 | `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`, `frozen-*watch` | same | No proxy can notice a freeze of both clocks | Stricter in the other cases, with its 5 s split in two; see above |
 | The Go client's mock `beating`; lab/watchers | same | Heartbeats grant leases | As strict |
 
-### Recovery (bugs 69, 313, 329, 345, 410 to 414)
+### Recovery (bugs 69, 313, 329, 345, 410 to 417)
 | Old | New | Why | Verdict |
 |---|---|---|---|
 | `TestAnIDFromClocksThatAreAheadWaitsUntilItsDateIsSaved` | `TestARecoveryWaitsForNoClock` | Epochs replace saved dates | As strict |
@@ -396,6 +396,7 @@ Each verdict is by somebody who did not write the change, and mostly by reading.
 | `TestRecoveryOutlivesItsLeaders`, `TestASurvivorAnswersOnlyOnceItsFreezeIsOnDisk`, `TestWhatASuccessorHasRevivedIsCountedOnce` | same | New messages, and a hidden successor | As strict |
 | `TestAShelfThatIsLostMeanwhileJoinsTheRecovery` (new) | `TestAShelfThatIsLostMeanwhileLeavesAWholePlanAlone` | To discard a whole plan can lose data | As strict: both reports are exact, and both shelves must take writes |
 | `TestAVoterThatReturnsHoldsAPlanUpUntilItHasToldItsLog` (new) | same | An approval may be taken, but the plan must wait and name the voter | As strict: the newer value must still win |
+| `TestABetterLogCountsThoughAPlanInDoubtHasTheOnlyCopyOfAnotherShelf` (new, an expected failure) | `TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog`, `TestAPlanNamesTheLogsThatAPlanInDoubtWasMadeFrom` | The plan is held for the operator, and not merged | Judged only by its author: no write is lost without the operator's word, but the better log is used only once the other survivor returns |
 
 ### Clients and the API (bugs 350 to 356)
 | Old | New | Why | Verdict |

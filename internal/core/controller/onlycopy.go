@@ -9,11 +9,16 @@ import (
 
 // irreplaceable lists the survivors of which a hidden successor's whole plan may have the only copy, since no proxy
 // that answers has as good a log. Such a plan is never discarded, even if the operator has given those survivors up.
-func irreplaceable(p *plan, successor *atlas.Shelf) (survivors []object.ProxyID) {
+func irreplaceable(p *plan, successor *atlas.Shelf) []object.ProxyID {
 	if successor.Inputs == nil || successor.Recovery == nil {
 		return nil
 	}
-	for _, source := range successor.Inputs.Sources {
+	return unmatched(p, successor.Inputs.Sources)
+}
+
+// unmatched lists the survivors of those sources for which no proxy that answers has as good a log.
+func unmatched(p *plan, sources []atlas.Source) (survivors []object.ProxyID) {
+	for _, source := range sources {
 		asGood := func(id object.ProxyID) bool {
 			has, _ := p.news.survivor(id, source.Shelf)
 			return p.news.answers(p.next.Proxy(id)) && p.next.Awaits(p.next.Shelf(source.Shelf), id) && !source.Outranks(has)
@@ -26,14 +31,15 @@ func irreplaceable(p *plan, successor *atlas.Shelf) (survivors []object.ProxyID)
 	return slices.Compact(survivors)
 }
 
-// betterLogs lists the awaited proxies that have a better log than a successor's inputs.
-// One that was listed stays so until it has told a new controller otherwise.
-func betterLogs(p *plan, successor *atlas.Shelf) (proxies []object.ProxyID) {
-	for _, source := range successor.Inputs.Sources {
+// betterLogs lists the awaited proxies that have a better log than the sources of a successor's inputs, or of its plan.
+// One that was listed, or may have a log that the plan has passed over, counts until it has told a new controller otherwise.
+func betterLogs(p *plan, successor *atlas.Shelf, sources []atlas.Source) (proxies []object.ProxyID) {
+	for _, source := range sources {
+		passedOver := successor.Inputs.Source(source.Shelf).Outranks(source)
 		for _, id := range p.next.Members(source.Shelf) {
 			has, told := p.news.survivor(id, source.Shelf)
 			listed := successor.WaitingOn != nil && slices.Contains(successor.WaitingOn.BetterLogs, id)
-			if p.next.Awaits(p.next.Shelf(source.Shelf), id) && (has.Outranks(source) || !told && listed) {
+			if p.next.Awaits(p.next.Shelf(source.Shelf), id) && (has.Outranks(source) || !told && (listed || passedOver)) {
 				proxies = append(proxies, id)
 			}
 		}

@@ -91,7 +91,7 @@ func (p recoveryPlanner) outdated(successor *atlas.Shelf) bool {
 		return source.Survivor != 0 && !p.next.Awaits(p.next.Shelf(source.Shelf), source.Survivor)
 	}
 	unreadable := p.news.shelf(successor.ID).Spoiled || slices.ContainsFunc(successor.Inputs.Sources, givenUp)
-	return len(betterLogs(p.plan, successor)) > 0 || successor.Recovery == nil && unreadable
+	return len(betterLogs(p.plan, successor, successor.Inputs.Sources)) > 0 || successor.Recovery == nil && unreadable
 }
 
 // createSuccessor adds a shelf at the first lost one's home, or as near as can be. It returns 0 if too
@@ -131,9 +131,9 @@ func (p recoveryPlanner) awaitPlan(successor *atlas.Shelf) bool {
 	set(p.plan, &successor.Recovery, cmp.Or(successor.Recovery, news.Recovery))
 	_, missing := surveyLoss(p.plan, successor.Inputs.Lost())
 	late := slices.DeleteFunc(missing.Proxies, func(id object.ProxyID) bool { return slices.Contains(successor.Inputs.Surveyed, id) })
-	wait := &atlas.WaitingOn{Proxies: late, BetterLogs: betterLogs(p.plan, successor)}
+	wait := &atlas.WaitingOn{Proxies: late, BetterLogs: betterLogs(p.plan, successor, successor.Recovery.Sources)}
 	if len(wait.BetterLogs) > 0 {
-		wait.Proxies = irreplaceable(p.plan, successor)
+		wait.Proxies = unmatched(p.plan, successor.Recovery.Sources)
 	}
 	if successor.Stranded {
 		wait.Shelves = []object.ShelfID{successor.ID}

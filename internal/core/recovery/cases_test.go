@@ -9,7 +9,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // The cases that the random worlds of plan_test.go cannot judge, or do not have: express parcels, and logs that were overwritten.
@@ -185,10 +184,7 @@ func TestWhatASuccessorInDoubtHasLeft(t *testing.T) {
 }
 
 // Shelf 2 is a successor in doubt, with a plan for shelves 1 and 3. Since then 1 has got a better survivor, and 3 has lost its own.
-func TestABetterLogCountsThoughAPlanInDoubtHasTheOnlyCopyOfAnotherShelf(t *testing.T) {
-	if knownbug.Fails(t, 417, `the plan's "old" outranks the better log`) {
-		return
-	}
+func TestAPlanNamesTheLogsThatAPlanInDoubtWasMadeFrom(t *testing.T) {
 	plan := shelf.Revival{
 		Objects: []*object.Object{{Key: key, Value: []byte("old"), Moves: 1 << 40}},
 		Report:  atlas.RecoveryReport{Sources: []atlas.Source{{Shelf: 1}, {Shelf: 3, Term: 3}}, Through: key},
@@ -199,8 +195,9 @@ func TestABetterLogCountsThoughAPlanInDoubtHasTheOnlyCopyOfAnotherShelf(t *testi
 	f.addSurvivor(replay(2, entry(shelf.Change{Revive: &plan})))
 	f.Sources[0].Term++
 	f.Sources = append(f.Sources, atlas.Source{Shelf: 3})
-	if o := f.loadAtOnce().Objects.Peek(key); string(o.Value) != "1" {
-		t.Errorf("the plan's %q outranks the better log", o.Value)
+	want := []atlas.Source{plan.Report.Sources[0], f.Sources[1], plan.Report.Sources[1]}
+	if got := f.loadAtOnce().Recovery.Sources; !slices.Equal(got, want) {
+		t.Errorf("the sources are %+v, not %+v", got, want)
 	}
 }
 

@@ -33,5 +33,6 @@
 // name in its log. If an input is gone, or a better survivor turns up, or the successor fails, the controller discards it and
 // begins again at step 2 with another. Nobody has seen anything of it, and the frozen replicas stay until step 4.
 // But a survivor may die, and a whole plan is then the only copy of its log. Such a plan is never discarded. If it
-// cannot be published either, it is held for the operator (controller/onlycopy.go).
+// cannot be published either, it is held for the operator (controller/onlycopy.go). So is a later plan
+// that has taken its values, and has thereby passed over a better log.
 package recovery

@@ -102,7 +102,7 @@ func nextPart(loaded *shelf.State, plan *planner, names *reader, limit int) *she
 		}
 	}
 	if names.done() {
-		part.Report.Sources = plan.inputs.Sources
+		part.Report.Sources = plan.sources
 	} else if part.Report.Through == "" {
 		return nil
 	}

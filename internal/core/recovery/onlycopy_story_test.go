@@ -16,6 +16,7 @@ import (
 type twoLosses struct {
 	*loss
 	plan      object.ShelfID
+	second    object.ShelfID
 	key       object.Key // on the second shelf
 	survivors []*sim.Machine
 }
@@ -24,15 +25,15 @@ func newTwoLosses(t *testing.T) *twoLosses {
 	l := &twoLosses{loss: newLoss(t, 4, 10), key: "other"}
 	l.MustPut("frankfurt-3", l.key, "7")
 	l.Advance(time.Second)
-	second := l.Shelf("frankfurt-3")
-	voters := l.votersOf(second)
+	l.second = l.Shelf("frankfurt-3")
+	voters := l.votersOf(l.second)
 	for _, m := range voters[:3] {
 		m.Kill()
 	}
 	l.Advance(15 * time.Second)
 	l.giveUp(true)
 	l.plan, l.survivors = l.awaitPlan(), voters[3:]
-	if !l.successor().Recovery.Covers(second) {
+	if !l.successor().Recovery.Covers(l.second) {
 		t.Fatalf("the plan is %+v", l.successor().Recovery)
 	}
 	for _, m := range l.survivors {
@@ -95,6 +96,52 @@ func TestAPlanWithTheOnlyCopyOfOneShelfIsHeldWhenAnotherGetsABetterLog(t *testin
 		l.voters[1].Kill()
 		l.remove(l.voters[1])
 		l.mustEndWithBoth(l.value)
+	})
+}
+
+// Bug 417. The first plan's counts have leapt, so the next has its values for both shelves.
+func TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog(t *testing.T) {
+	replan := func(t *testing.T) *twoLosses {
+		l := newTwoLosses(t)
+		first := l.plan
+		story.Intercept(l.Stage, func(sent story.Sent[*replica.Message]) bool { return object.ShelfID(sent.Message.Group) == first })
+		l.voters[1].Restart()
+		l.Advance(time.Minute)
+		l.giveUp(true)
+		for _, id := range []object.ShelfID{l.lost, l.second} {
+			l.Command(far, atlas.Command{Recover: id, AssumeStopped: true})
+		}
+		l.until("new inputs", func() bool { return l.successor().ID != first && l.successor().Inputs != nil })
+		l.plan = l.successor().ID
+		return l
+	}
+	t.Run("until the survivor returns", func(t *testing.T) {
+		l := replan(t)
+		l.mustBeHeld(l.voters[1])
+		for _, m := range l.survivors {
+			m.Restart()
+		}
+		l.until("another successor", func() bool { return l.successor().ID != l.plan })
+		l.approve(l.awaitPlan())
+		l.mustEndWithBoth("2")
+	})
+	t.Run("until the better log is given up", func(t *testing.T) {
+		l := replan(t)
+		l.mustBeHeld(l.voters[1])
+		l.voters[1].Kill()
+		l.mustBeHeld(l.voters[1])
+		l.remove(l.voters[1])
+		l.mustEndWithBoth(l.value)
+	})
+	t.Run("even if the controller no longer hears of that log", func(t *testing.T) {
+		l := replan(t)
+		story.Watch(l.Stage, func(sent story.Sent[*atlas.Report]) bool {
+			if sent.From == l.voters[1] {
+				sent.Message.Survivors = nil
+			}
+			return false
+		})
+		l.mustBeHeld(l.voters[1])
 	})
 }
 
