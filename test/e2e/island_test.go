@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/dev"
 )
 
@@ -66,9 +68,9 @@ func TestAnIslandOfTwoRegionsActsOnNoOldAtlas(t *testing.T) {
 
 // behindMostProxies cuts three regions of seven, with the atlas's quorum, from the other four. The three then carry out
 // a third deploy and make a token. They may say that the outcome is unknown, but the four must honour what they confirm.
-// It returns a proxy of the four, and a way to end the cut.
-func behindMostProxies(t *testing.T) (c *cluster, behind *dev.Process, heal func() error) {
-	c = startSmall(t, 7, 1)
+// From cluster version 2 they may refuse the deploy instead. It returns a proxy of the four, and a way to end the cut.
+func behindMostProxies(t *testing.T, version format.Version) (c *cluster, behind *dev.Process, refused bool, heal func() error) {
+	c = start(t, dev.Options{Regions: 7, Proxies: 1, NoDelays: true, Dir: t.TempDir(), FirstPort: firstTestPort(), ClusterVersion: version})
 	status, err := c.Awake()[0].Status(within(t))
 	check(t, err)
 	voters := slices.DeleteFunc(slices.Clone(status.AtlasVoters), func(name string) bool { return name == status.AtlasLeader })
@@ -89,7 +91,7 @@ func behindMostProxies(t *testing.T) (c *cluster, behind *dev.Process, heal func
 		if shown, err := c.at(behind.Name).Module(briefly(), "m", 0); err == nil && shown.Version != 3 {
 			t.Errorf("after the third deploy was answered, the module is shown at version %d", shown.Version)
 		}
-	} else if client.OutcomeOf(err) != client.Unknown {
+	} else if refused = version > 1 && client.OutcomeOf(err) == client.Refused; !refused && client.OutcomeOf(err) != client.Unknown {
 		t.Fatal(err)
 	}
 	if made, err := admin.CreateToken(briefly(), client.TokenSpec{Name: "new", Scopes: []string{"read"}}); err == nil {
@@ -99,11 +101,17 @@ func behindMostProxies(t *testing.T) (c *cluster, behind *dev.Process, heal func
 	} else if outcome := client.OutcomeOf(err); outcome != client.Unknown && outcome != client.Refused { // by now they know that they are few
 		t.Fatal(err)
 	}
-	return c, behind, func() error { return c.Heal(within(t), few...) }
+	return c, behind, refused, func() error { return c.Heal(within(t), few...) }
 }
 
 func TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack(t *testing.T) {
-	c, behind, heal := behindMostProxies(t)
+	for version := format.Oldest; version <= format.Newest; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { rollBackBehindMostProxies(t, version) })
+	}
+}
+
+func rollBackBehindMostProxies(t *testing.T, version format.Version) {
+	c, behind, refused, heal := behindMostProxies(t, version)
 	rollback := exec.CommandContext(within(t), binary, "procedures", "rollback", "m", "--timeout", "30s")
 	rollback.Env = append(os.Environ(), c.terminal(behind.Name, c.Token).env...)
 	healed := make(chan error, 1)
@@ -111,7 +119,9 @@ func TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack(t *testing
 	said, err := rollback.CombinedOutput()
 	check(t, <-healed)
 	want := "with the source of version 2"
-	if err != nil {
+	if refused { // so there must be no third deploy
+		want = "with the source of version 1"
+	} else if err != nil {
 		want = "is at version 3, not 2"
 	}
 	if !strings.Contains(string(said), want) {
