@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -90,10 +91,24 @@ func TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("make test-all runs this")
 	}
+	atEachVersion(t, allFormerVotersReturn)
+}
+
+// atEachVersion is for rules that witnesses make almost needless, since version 1 has none.
+func atEachVersion(t *testing.T, test func(*testing.T, format.Version)) {
+	for version := format.Oldest; version <= format.Newest; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			test(t, version)
+		})
+	}
+}
+
+func allFormerVotersReturn(t *testing.T, version format.Version) {
 	for _, replicas := range []int{3, 5, 7} {
 		for _, others := range []string{"answer", "are paused for 5s", "restart 5s later", "are cut off with all newer disks for 5s"} {
 			t.Run(fmt.Sprintf("%d replicas, and the later voters %s", replicas, others), func(t *testing.T) {
-				story.Run(t, func(s *story.Stage) {
+				story.RunAt(t, version, func(s *story.Stage) {
 					p := outdateVoters(s)
 					var undo []func()
 					for _, m := range p.later {
@@ -129,10 +144,12 @@ func TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes(t *testing.T) {
 }
 
 // A shelf retires, and its object is written at its successor. Its voters have erased it, and come back from copies.
-func TestARetiredShelfDoesNotComeBackWithItsDisks(t *testing.T) {
+func TestARetiredShelfDoesNotComeBackWithItsDisks(t *testing.T) { atEachVersion(t, retiredShelfReturns) }
+
+func retiredShelfReturns(t *testing.T, version format.Version) {
 	for name, cut := range map[string]bool{"cut off together": true, "with no cut": false} {
 		t.Run(name, func(t *testing.T) {
-			story.Run(t, func(s *story.Stage) {
+			story.RunAt(t, version, func(s *story.Stage) {
 				key, voters := s.Create("osaka-2"), votersOf(s, s.Shelf("osaka-2"))
 				rollBack := copyDisks(s)
 				id := s.Leave("osaka-2")

@@ -40,6 +40,12 @@ func ReceiptsFor(d time.Duration) Setting { return func(s *atlas.Settings) { s.R
 // Run starts a cluster and plays a story on it, in parallel with other tests.
 func Run(t *testing.T, story func(s *Stage), settings ...Setting) {
 	t.Helper()
+	RunAt(t, format.Newest, story, settings...)
+}
+
+// RunAt is Run for a cluster that stays at some cluster version.
+func RunAt(t *testing.T, version format.Version, story func(s *Stage), settings ...Setting) {
+	t.Helper()
 	t.Parallel()
 	defer func() {
 		switch cause := recover().(type) {
@@ -50,7 +56,7 @@ func Run(t *testing.T, story func(s *Stage), settings ...Setting) {
 			panic(cause)
 		}
 	}()
-	options := sim.Options{Seed: *seed, Settings: atlas.DefaultSettings()}
+	options := sim.Options{Seed: *seed, Settings: atlas.DefaultSettings(), Build: format.Range{Oldest: format.Oldest, Newest: version}}
 	for _, set := range settings {
 		set(&options.Settings)
 	}
