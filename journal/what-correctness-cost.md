@@ -134,3 +134,4 @@ The generator was late in every run, so the waits are too long by an unknown amo
 and at least one exited for that, as in [bug 390](bug-390-a-copy-from-before-a-wipe.md).
 
 The stall of 22 s was not traced, and the old build did not play that seed. The four proxies stay dead for 15 s, and redundancy was back only after 17 s, against 10 in the other runs. So they may have been a majority of one shelf.
+One more try of that seed, with 1261a67a and 11d5e844, gave no verdict and no figures. The host kept the processors waiting for 1,618 and 670 s in all, and our limit of 232 s ended both runs before their reports.
