@@ -361,7 +361,6 @@ Each verdict is by somebody who did not write the change, and mostly by reading.
 | `TestTheStatusLeadsOutOfAWaitForMostProxies` | same | Eight of fifteen return, since five cannot go on | As strict |
 | `TestAMinorityIsWarnedBeforeItIsAdvisedToRecoverTheAtlas`, `TestTheOnlyProxyThatIsUp…`, `TestTheAtlasIsRecoveredByTwo…`, `TestAShelfThatWasLostWithTheAtlasKeepsItsTrueVoters`, `TestARegionThatHadHalfOfTheProxiesCanBeReplaced`, `TestAnAtlasThatHasLostMostProxies…` | same, at version 1 | A minority must go on in them | As strict there; see above |
 | `joins-after-recovery`, `joins-during-recovery` | same, on 15 proxies | Two of six cannot recover the atlas | No longer proved the joins; mended |
-| `TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack` | same | Its set-up may be refused | As strict |
 
 ### Permits, revocations and watches (bugs 34, 67, 103, 161)
 | Old | New | Why | Verdict |
@@ -423,6 +422,6 @@ Each verdict is by somebody who did not write the change, and mostly by reading.
 | The storefront's Go tests | storefront_test.star | `fletch test` replaces their stand-in for a cluster | Stricter, but timers are counted after her calls only |
 | Tests of the shop and the lab | same, naming the plain shop | The default shop now has timers | As strict. The timed shop has fewer tests |
 | The browsers' `click`, `TestCompileErrors`, the lab's fake and its comparison of a backup | same | They follow the product | As strict |
-| `TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack` | same, at each version | At version 2 a minority refuses the deploy of its set-up | At version 1 it is as it was. At 2 a refused deploy must have had no effect |
+| `TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack` | same, at each version | At version 2 a minority refuses the deploy of its set-up | A second opinion found that its first form skipped the search of the logs for crashes, and took a refused token at version 1 too. Both are put back. At 2 a refused deploy must have had no effect |
 | `TestARecoveryThatIsReviewedRevivesNothingUntilItIsApproved` (new) | same | It took the status's advice before the second shelf was stranded | Only its set-up waits sooner |
 | `TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes`, `TestARetiredShelfDoesNotComeBackWithItsDisks` | same, at each version | Witnesses hid two breakages from them | Stricter |

@@ -55,7 +55,22 @@ A half is every second test, so a new test needs no list.
 | `quiet` | 6 |
 
 With the tests that format 2 added, `slow-1`, `slow-2` and `test-e2e` took 447, 536 and 566 s, all three on the same four processors. The halves of `quiet` took 269 and 346 s, and passed side by side on four.
-The whole gate had not been run when this was written. Each run ends with a table of its stages, which replaces these sums.
+
+## The first whole runs
+The first, at 80e0b31a in a fresh clone with warm caches, took 1,429 s on a machine that other work kept at a load of about 80. Its lanes ended after 922 s, and the simulator and Spin, which get only what is left over, after 1,082 s.
+The halves of `quiet` took 269 and 347 s. Each run ends with a table of its stages.
+
+Two runs found seven failures that no author had seen:
+
+| Test | Cause |
+|---|---|
+| Two of a revoked admin's token | A revocation now stays unconfirmed while a shelf is stranded |
+| `TestAWatchGoesOnAtTheNextProxy` | A fault of the client: a heartbeat that came just as its lease ended made a key live for an instant |
+| Python's test of an ID's date | An earlier test had taught the process a cluster's time |
+| `TestAFollowUpThatKillsOrHangsItsHolderEndsAsFailed` | A race in the test, which also failed 3 of 32 runs at 1261a67a |
+| `TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack`, `TestARecoveryThatIsReviewedRevivesNothingUntilItIsApproved` | [Their set-ups](changed-tests.md) |
+
+A whole run of the 877 breakages, at 1d8417b0, left three alive. New rules had hidden them from their tests, and each is caught again.
 
 ## Nothing is left out
 Parts invite orphans. `TestCIRunsEveryTest` asks `make --dry-run` for each stage's `go test`, and matches every test function of every module against their packages, tags and patterns.

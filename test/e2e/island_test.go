@@ -70,7 +70,7 @@ func TestAnIslandOfTwoRegionsActsOnNoOldAtlas(t *testing.T) {
 // a third deploy and make a token. They may say that the outcome is unknown, but the four must honour what they confirm.
 // From cluster version 2 they may refuse the deploy instead. It returns a proxy of the four, and a way to end the cut.
 func behindMostProxies(t *testing.T, version format.Version) (c *cluster, behind *dev.Process, refused bool, heal func() error) {
-	c = start(t, dev.Options{Regions: 7, Proxies: 1, NoDelays: true, Dir: t.TempDir(), FirstPort: firstTestPort(), ClusterVersion: version})
+	c = start(t, dev.Options{Regions: 7, Proxies: 1, NoDelays: true, FirstPort: firstTestPort(), ClusterVersion: version})
 	status, err := c.Awake()[0].Status(within(t))
 	check(t, err)
 	voters := slices.DeleteFunc(slices.Clone(status.AtlasVoters), func(name string) bool { return name == status.AtlasLeader })
@@ -98,7 +98,7 @@ func behindMostProxies(t *testing.T, version format.Version) (c *cluster, behind
 		if got := send(t, made.Secret, "GET", behind.URL+"/v1/caller", ""); got.status == http.StatusUnauthorized {
 			t.Errorf("a good token gets 401: %s", got.Detail)
 		}
-	} else if outcome := client.OutcomeOf(err); outcome != client.Unknown && outcome != client.Refused { // by now they know that they are few
+	} else if outcome := client.OutcomeOf(err); outcome != client.Unknown && (version == 1 || outcome != client.Refused) { // by now they know that they are few
 		t.Fatal(err)
 	}
 	return c, behind, refused, func() error { return c.Heal(within(t), few...) }

@@ -111,7 +111,7 @@ var crashed = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE)`
 func folder(t *testing.T) string { return folderIn(t, os.TempDir()) }
 
 func folderIn(t *testing.T, parent string) string {
-	dir, err := os.MkdirTemp(parent, "fletch-"+t.Name())
+	dir, err := os.MkdirTemp(parent, "fletch-"+strings.ReplaceAll(t.Name(), "/", "-"))
 	check(t, err)
 	t.Cleanup(func() {
 		logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
