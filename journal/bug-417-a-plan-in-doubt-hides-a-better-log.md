@@ -18,3 +18,5 @@ We did not rank shelf by shelf, since a plan does not say which shelf an object 
 **Tests.** `TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog`, `TestAPlanNamesTheLogsThatAPlanInDoubtWasMadeFrom`. They replace the expected failure, which asked the planner alone for the better log's value.
 
 **Cost.** As in bug 415, the operator cannot prefer the better log if the other survivor is gone for good. And any awaited voter of that shelf that has not told the controller its log is listed with the better ones.
+
+A second opinion found the new tests broader, but their promise weaker: the loss is no longer silent, yet with the other survivor gone it still happens, by the operator's word.
