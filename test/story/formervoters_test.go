@@ -144,7 +144,9 @@ func allFormerVotersReturn(t *testing.T, version format.Version) {
 }
 
 // A shelf retires, and its object is written at its successor. Its voters have erased it, and come back from copies.
-func TestARetiredShelfDoesNotComeBackWithItsDisks(t *testing.T) { atEachVersion(t, retiredShelfReturns) }
+func TestARetiredShelfDoesNotComeBackWithItsDisks(t *testing.T) {
+	atEachVersion(t, retiredShelfReturns)
+}
 
 func retiredShelfReturns(t *testing.T, version format.Version) {
 	for name, cut := range map[string]bool{"cut off together": true, "with no cut": false} {
