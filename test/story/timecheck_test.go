@@ -49,6 +49,9 @@ func expectTimeNoted(s *story.Stage, at string, key object.Key, asked object.Mil
 	}
 }
 
+// backdate makes the dates of a proxy's clients too old to check the time. Unlike no date at all, that needs no proof.
+func backdate(s *story.Stage, at string) { s.Machine(at).Backdated = 3 * time.Second }
+
 // silenceVoters drops what some voters of osaka-2's shelf say in its group.
 func silenceVoters(s *story.Stage, voters ...*sim.Machine) (end func()) {
 	group := replica.GroupID(s.Shelf("osaka-2"))
@@ -121,6 +124,7 @@ func TestCallsShareTheirCheckOfTheTime(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
 				s.Deploy("osaka-1", "clock", clockSource)
 				key := s.Create("osaka-2")
+				backdate(s, "osaka-2")
 				for _, m := range othersVoting(s)["tokyo"] {
 					m.SetWallError(wrongBy)
 				}
@@ -145,6 +149,7 @@ func TestACallThatDoesNotUseTheTimeDoesNotWaitForIt(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		s.Deploy("osaka-1", "clock", clockSource)
 		key := s.Create("osaka-2")
+		backdate(s, "osaka-2")
 		call := s.Submit("osaka-2", s.Call("clock", "ignore", []object.Key{key}, nil, nil))
 		if s.Advance(30 * time.Millisecond); !call.Answered {
 			t.Error("it takes more than the round trip of its commit")
@@ -157,6 +162,7 @@ func TestCostlyCallsThatUseTheTimeLastAllFinish(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		s.Deploy("osaka-1", "clock", clockSource)
 		key, asked := s.Create("osaka-2"), s.Wall()
+		backdate(s, "osaka-2")
 		var calls []*story.Pending
 		for range 20 {
 			calls = append(calls, s.Submit("osaka-2", s.Call("clock", "late", []object.Key{key}, nil, nil)))
@@ -314,6 +320,7 @@ def plain(objects, args):
     objects[0].value += 1
 `)
 		key := s.Create("osaka-1")
+		backdate(s, "osaka-1")
 		for range 600 {
 			s.Machine("osaka-1").Submit(s.Call("costly", function, []object.Key{key}, nil, nil), 300*time.Millisecond, func(node.Answer) {})
 			s.Advance(3 * time.Millisecond)

@@ -8,8 +8,17 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// A call is told only a time that the shelf's voters have checked since it arrived: see
-// replica.Group.AskTime. The question leaves as the call joins the queues, so the answer comes while its
+// A holder that was frozen with both its clocks cannot tell that the time has run on. So a call is told
+// the shelf's time only once that has been checked against a clock that was read since the call was sent.
+// A check never moves the time ahead, so no wrong clock can make a follow-up early by it.
+//
+// A dated call brings such a reading: the later of its client's clock and its origin's. It runs at once
+// unless that is more than dateLead ahead of the shelf's time. To be told an old time, the client, the
+// origin and the holder must all have missed the same freeze. A client that backdates a call on purpose
+// gains nothing, since it could as well have sent the call at that date.
+//
+// Any other call has the time checked by the shelf's voters: see replica.Group.AskTime.
+// The question leaves as the call joins the queues, so the answer comes while its
 // objects are gathered. Meanwhile it is a waiter like any other, and holds up neither the work queue nor
 // other calls. One answer serves all who arrived before it was asked for.
 //
@@ -19,6 +28,10 @@ import (
 //
 // While the shelf cannot tell the time at all, such a call cannot finish, and so must keep no object from others.
 
+// dateLead is how far a call's date may be ahead of the time that it is told. Dates err late, by as long
+// as their client's last answer took. The rest of the 2 s that ctx.now may lag is left for their error.
+const dateLead = object.Millis(1000)
+
 // turnLife is how long a costly call whose turn has come may wait for the time, though its origin has given up.
 // Under a backlog every turn comes at the last moment, and the client's retry is answered from the receipt.
 const turnLife = time.Second
@@ -27,6 +40,14 @@ const turnLife = time.Second
 type timing struct {
 	asking []*Waiter // in the order of their stamps
 	due    []dueCall // have had their answer, and wait for room in a round
+	last   lastTime
+}
+
+// lastTime is the shelf's time by the voters' latest answers, worked out once in a round.
+type lastTime struct {
+	round  time.Duration
+	wall   object.Millis
+	agreed bool
 }
 
 type dueCall struct {
@@ -65,12 +86,28 @@ func (x *runner) askTime(w *Waiter) {
 }
 
 // timeFor is the time that a call may be told. The waiter is nil for one that has just arrived.
-func (x *runner) timeFor(w *Waiter) (wall object.Millis, checked bool) {
+func (x *runner) timeFor(r *wire.OpRequest, w *Waiter) (wall object.Millis, checked bool) {
+	if wall, checked = x.timeByDate(r); checked {
+		return wall, true
+	}
 	if w == nil {
 		return x.Leader.WallSince(math.MaxInt64) // only a shelf's sole voter needs no answer
 	}
 	x.askTime(w)
 	return x.Leader.WallSince(w.timeStamp)
+}
+
+// timeByDate is the time that a call may be told, if its own date is enough to check that.
+func (x *runner) timeByDate(r *wire.OpRequest) (wall object.Millis, checked bool) {
+	if r.Sent == 0 {
+		return 0, false
+	}
+	last := &x.timing.last
+	if last.round != x.Env.Now {
+		last.round = x.Env.Now
+		last.wall, last.agreed = x.Leader.WallSince(0)
+	}
+	return last.wall, last.agreed && r.Sent <= last.wall+dateLead
 }
 
 // stepAsideIfTimeless keeps a waiter out of the queues for as long as it needs a time that the shelf cannot tell.
@@ -87,7 +124,7 @@ func (x *Executor) runTimed() {
 	t, now := &x.runner.timing, x.shelf.Env.Now
 	for len(t.asking) > 0 {
 		if w := t.asking[0]; x.queues.has(w) {
-			if _, checked := x.runner.timeFor(w); !checked {
+			if _, checked := x.runner.timeFor(w.Request, w); !checked {
 				break
 			}
 			t.due = append(t.due, dueCall{w, now})

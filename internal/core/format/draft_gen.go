@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "231afd9419890077"
+const goldenDigest = "e9950e916d4b421a"

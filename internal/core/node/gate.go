@@ -20,12 +20,8 @@ import (
 // The origin may have been frozen too, and have let a revoked token in. So an answer names the last
 // revocation in its shelf's log, and is shown only to a caller whose token was judged by an atlas with that.
 
-const (
-	// datingSlack is how far a client's reckoning may be behind a shelf's wall clocks.
-	datingSlack = object.Millis(2000)
-	// proofPatience is how long a watch's state or a message waits for a proof, before it is tried anew.
-	proofPatience = time.Second
-)
+// proofPatience is how long a watch's state or a message waits for a proof, before it is tried anew.
+const proofPatience = time.Second
 
 // gate decides which answers of shelves may reach clients.
 type gate struct {
@@ -103,7 +99,7 @@ func (g *gate) timeFor(a *wire.Answer) object.Millis {
 
 // covers reports whether a request was surely sent before a permit's end.
 func (g *gate) covers(sent, permitted object.Millis) bool {
-	return sent != 0 && sent+datingSlack < permitted || !g.env.View.GuardsFreezes()
+	return sent != 0 && sent+object.DatingSlack < permitted || !g.env.View.GuardsFreezes()
 }
 
 // failure stands in for an answer that is withheld. A write that the shelf has not refused may have run.
@@ -143,7 +139,7 @@ func (g *gate) survived(shelf object.ShelfID, at time.Duration, done func(proved
 // passesOn reports whether the states that another proxy passes on may be shown. They must not come from one that has
 // missed a loss, or whose gate has gone by a clock that lags, nor to one that has missed a revocation. A feed then reads for itself.
 func (g *gate) passesOn(m *wire.Publish) bool {
-	return g.revocations.hear(m.Revoked) && (m.Atlas == 0 || m.Atlas >= g.lossIn && m.Wall+datingSlack >= g.clocks.latest())
+	return g.revocations.hear(m.Revoked) && (m.Atlas == 0 || m.Atlas >= g.lossIn && m.Wall+object.DatingSlack >= g.clocks.latest())
 }
 
 // seal completes a Publish for passesOn.

@@ -47,6 +47,9 @@ type Attempt struct {
 	Judged uint64
 }
 
+// DatingSlack is how far a client's reckoning may be behind a shelf's wall clocks.
+const DatingSlack Millis = 2000
+
 // Rejudge is the detail of a failure for an attempt that was let in before a revocation.
 const Rejudge = "some token has been revoked since this request was let in; send it again"
 

@@ -8,6 +8,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
+// oldestTime is how long before its turn a call may have been told the time.
+const oldestTime = object.Millis(100)
+
 // Helper is another processor, on which the core can have work done while it does other things.
 type Helper interface {
 	// Spare reports whether there is such a processor.
@@ -27,6 +30,8 @@ type Helper interface {
 // calls before it. When a call's turn comes, its result is used only if the guess was exactly
 // right. A call is a pure function, so that is the result that it would have had anyway. After a
 // wrong guess the call just runs, as it would without a helper.
+//
+// The time is no guess. It is checked as the call is planned, and the call keeps it.
 type Speculation struct {
 	// Hits counts the calls whose results were ready, and Misses those that were guessed wrongly.
 	Hits, Misses uint64
@@ -169,5 +174,12 @@ func (s *Speculation) take(c Call, values []object.Value) *guess {
 func (g *guess) matches(c Call, values []object.Value) bool {
 	sameValue := func(a, b object.Value) bool { return a.Version == b.Version && bytes.Equal(a.JSON, b.JSON) }
 	return g.call.Module == c.Module && slices.EqualFunc(g.found, values, sameValue) &&
-		(g.effects.Outcome.Context == nil || g.call.Context == c.Context)
+		(g.effects.Outcome.Context == nil || standsFor(g.call.Context, c.Context))
+}
+
+// standsFor reports whether a call may keep the context that it was told ahead of its turn.
+func standsFor(ahead, now object.Context) bool {
+	age := now.Now - ahead.Now
+	ahead.Now = now.Now
+	return ahead == now && age >= 0 && age <= oldestTime
 }

@@ -103,7 +103,8 @@ func TestAGuessIsUsedOnlyIfAllThatTheCallSawWasRight(t *testing.T) {
 		"another value":        {"add", module, 0, 1, "20", 0},
 		"another version":      {"add", module, 0, 5, "10", 0},
 		"other code":           {"add", redeployed, 0, 1, "10", 0},
-		"another time":         {"timed", module, 7, 1, "10", 0},
+		"a much later time":    {"timed", module, oldestTime + 1, 1, "10", 0},
+		"an earlier time":      {"timed", module, -7, 1, "10", 0},
 		"a time it never read": {"untimed", module, 7, 1, "10", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,6 +117,17 @@ func TestAGuessIsUsedOnlyIfAllThatTheCallSawWasRight(t *testing.T) {
 				t.Errorf("%d hits", s.Speculation.Hits)
 			}
 		})
+	}
+}
+
+func TestACallKeepsTheTimeThatItWasToldAMomentAhead(t *testing.T) {
+	ahead := callOn(compile(t, counting), "timed", "1")
+	s, atItsTurn := speculating(ahead), ahead
+	atItsTurn.Context.Now += oldestTime
+	values := []object.Value{{Version: 1, JSON: []byte("10")}}
+	got, _ := s.Run(&wire.OpRequest{Op: ahead.Op}, atItsTurn, values, 0)
+	if want := ahead.Module.RunIn(ahead.Context, ahead.Op, values); !reflect.DeepEqual(got, want) || s.Speculation.Hits != 1 {
+		t.Errorf("got %+v, want %+v; %d hits", got, want, s.Speculation.Hits)
 	}
 }
 
