@@ -42,6 +42,8 @@ type Options struct {
 	NoDelays         bool              // add none of the world's delays
 	TLS              bool              // serve clients over TLS
 	Args, Env        []string          // more for every fletch serve
+
+	Cores func(proxy string) string // as for a Site
 }
 
 // Cluster is a whole cluster on this machine. It never restarts a proxy by
@@ -92,7 +94,7 @@ func (c *Cluster) launch(options Options) (err error) {
 	}
 	c.Token = c.plan.Bundle.AdminToken
 	c.Site = &Site{
-		Binary: options.Binary, Dir: options.Dir, Bundle: c.plan.Bundle, NoDelays: options.NoDelays,
+		Binary: options.Binary, Dir: options.Dir, Bundle: c.plan.Bundle, NoDelays: options.NoDelays, Cores: options.Cores,
 		Seeds: c.plan.seeds(), TLS: options.TLS, Args: options.Args, Env: options.Env, ClusterVersion: options.ClusterVersion,
 	}
 	if err := os.Remove(c.ManifestPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {

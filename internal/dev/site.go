@@ -42,6 +42,8 @@ type Site struct {
 	Env  []string // more of its environment
 	// ClusterVersion is that of a new cluster; the newest if 0.
 	ClusterVersion format.Version
+	// Cores, if set, gives the cores that a proxy is Pinned to.
+	Cores func(proxy string) string
 }
 
 const loopback = "127.0.0.1"
@@ -86,6 +88,9 @@ func (s *Site) Process(spec Spec) (*Process, error) {
 		p.Argv = append(p.Argv, "--no-delays")
 	}
 	p.Argv = append(p.Argv, s.Args...)
+	if s.Cores != nil {
+		p.Argv = Pinned(s.Cores(spec.Name), p.Argv)
+	}
 	return p, writeFile(tokenFile, []byte(s.Bundle.JoinToken+"\n"))
 }
 
@@ -147,4 +152,12 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	return writeFile(path, append(content, '\n'))
+}
+
+// Pinned makes a command run on some cores, given as a list like 0-3,8. An empty list changes nothing.
+func Pinned(cores string, argv []string) []string {
+	if cores == "" {
+		return argv
+	}
+	return append([]string{"taskset", "-c", cores}, argv...)
 }
