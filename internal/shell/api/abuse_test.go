@@ -50,7 +50,7 @@ func (h *harness) expectRefusal(secret, query string, status int, text string) {
 
 func TestACrowdAtTheThrottleDoesNotSilenceTheStreams(t *testing.T) {
 	const streams, crowd = 100, 20_000
-	h := start(t, Config{})
+	h := start(t, Config{Limits: Limits{Cores: 1}}) // with more, they have a throttle each
 	var listeners []*listener
 	for range streams {
 		listeners = append(listeners, h.listen(adminSecret, "key=a"))
@@ -62,11 +62,11 @@ func TestACrowdAtTheThrottleDoesNotSilenceTheStreams(t *testing.T) {
 	for i := range crowd {
 		address := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 32)
 		arrivals.Go(func() {
-			_ = h.server.throttle.Wait(admit.Caller{Address: address, Fresh: true}, admit.HandshakeCost, gone)
+			_ = h.server.shares.Arrivals.Wait(admit.Caller{Address: address}, admit.HandshakeCost, gone)
 		})
 	}
-	waiting := h.server.throttle.Waiting
-	for h.server.throttle.Delays() < crowd*9/10 {
+	waiting := h.server.shares.Arrivals.Waiting
+	for h.server.shares.Arrivals.Delays() < crowd*9/10 {
 		time.Sleep(time.Millisecond)
 	}
 	before := waiting()

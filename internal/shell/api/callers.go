@@ -9,7 +9,6 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
-	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -35,7 +34,7 @@ func (s *Server) authenticate(x *exchange) *problem.Problem {
 func (s *Server) admitCaller(x *exchange) *problem.Problem {
 	token := x.Token
 	x.conn.Socket.StopTiming()
-	x.conn.Socket.Caller = admit.Caller{Token: token.Name}
+	x.conn.Socket.CountFor(x.Credential().Caller())
 	if !x.conn.HasShown(token) {
 		if p := s.claimConnection(x); p != nil {
 			return p
@@ -63,7 +62,7 @@ func (s *Server) claimConnection(x *exchange) *problem.Problem {
 	if s.auth.Revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
 		x.SetConnectionClose()
 	}
-	x.conn.token = cmp.Or(x.conn.token, shown.Owner().Group)
+	x.conn.token = cmp.Or(x.conn.token, shown.Caller().Group)
 	return nil
 }
 

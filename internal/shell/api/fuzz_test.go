@@ -28,7 +28,7 @@ func (t *tape) SetWriteDeadline(time.Time) error { return nil }
 
 func (t *tape) play(s *Server) {
 	c := new(conn)
-	c.Open(t, netip.Prefix{}, &s.throttle)
+	c.Open(t, netip.Prefix{}, s.shares)
 	c.Socket.StopTiming()
 	c.Socket.Credit = time.Hour
 	c.Conn = &c.Socket

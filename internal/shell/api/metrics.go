@@ -133,7 +133,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter(MetricHandovers, stats.Handovers, "Planned handovers received.")
 	counter("fletch_evicted_connections_total", conns.Evicted.Load(), "Connections closed to make room.")
 	counter("fletch_refused_connections_total", conns.TurnedAway.Load(), "Connections turned away for want of room.")
-	counter("fletch_throttled_total", c.server.throttle.Delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
+	counter("fletch_throttled_total", c.server.shares.Delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
 	counter("fletch_watch_events_total", c.server.streams.events.Load(), "Events sent to watchers.")
 	counter("fletch_watch_stale_total", c.server.streams.stales.Load(), "Times that a watcher was told that a key is stale.")
 	counter("fletch_watch_dropped_total", c.server.streams.dropped.Load(), "Watchers whose connections were closed because they took nothing.")

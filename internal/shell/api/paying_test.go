@@ -11,14 +11,14 @@ import (
 func (h *harness) expectThrottled(t *testing.T) {
 	t.Helper()
 	defer h.server.conns.CloseAll()
-	eventually(t, "the connection waited for the throttle", func() bool { return h.server.throttle.Waiting() == 1 })
+	eventually(t, "the connection waited for the throttle", func() bool { return h.server.shares.Other.Waiting() == 1 })
 }
 
 func TestOrdinaryOperationsNeverWaitForTheThrottle(t *testing.T) {
 	h := start(t, Config{})
 	w := h.dial(t)
 	h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
-	h.server.throttle.Choke(time.Hour)
+	h.server.shares.Other.Choke(time.Hour)
 	for range 50 {
 		h.expect(w.say(request("PUT /v1/objects/a", "", strings.Repeat("1", admit.SmallBody))).reply(), 200, "")
 		h.expect(w.say(head("GET /v1/objects/a")).reply(), 200, "")
@@ -44,7 +44,7 @@ func TestAllOtherWorkWaitsForTheThrottle(t *testing.T) {
 			h := start(t, Config{})
 			w := h.dial(t)
 			h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
-			h.server.throttle.Choke(time.Hour)
+			h.server.shares.Other.Choke(time.Hour)
 			w.say(text)
 			h.expectThrottled(t)
 		})

@@ -76,7 +76,7 @@ func TestAWaitForTheThrottleEndsWithTheTimeout(t *testing.T) {
 		return
 	}
 	h := start(t, Config{})
-	h.server.throttle.Choke(2 * time.Second)
+	h.server.shares.Arrivals.Choke(2 * time.Second)
 	began := time.Now()
 	got := h.send("GET /v1/objects/a", "", "Fletch-Timeout: 200ms")
 	if took := time.Since(began); took > time.Second {

@@ -23,7 +23,7 @@ const (
 // what it has been told, and the topics have the rest.
 type stream struct {
 	conn  *conn
-	owner admit.Owner
+	owner admit.Caller
 	seat  admit.Entry                  // in streams.seats
 	cost  admit.Entry                  // in watchedMemory.costs
 	valid func(now object.Millis) bool // whether its token still is

@@ -67,7 +67,7 @@ func (ss *streams) count() int {
 // open returns a stream that has not started.
 func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis) bool) (*stream, *problem.Problem) {
 	now := monotonic.Mono()
-	s := &stream{conn: x.conn, owner: x.Credential().Owner(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
+	s := &stream{conn: x.conn, owner: x.Credential().Caller(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
 	s.perRequest = x.PerRequest()
 	s.leased, s.leaseEnds = x.Query("lease") == "true", now+watch.LiveFor
 	ss.mu.Lock()
@@ -93,7 +93,7 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 
 // makeRoomFor reports whether an owner may have another stream. A quarter of the connections are kept for
 // requests. Beyond that, whoever has most streams loses her oldest, which the writer ends at its next turn.
-func (ss *streams) makeRoomFor(o admit.Owner) bool {
+func (ss *streams) makeRoomFor(o admit.Caller) bool {
 	if 4*ss.seats.Total() < 3*ss.server.conns.Limit {
 		return true
 	}

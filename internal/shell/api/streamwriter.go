@@ -24,7 +24,7 @@ const (
 	// admit.SyscallCost. debtLimit is how much work is paid for at once.
 	turnCost  = 50 * time.Nanosecond
 	eventCost = 6 * time.Microsecond
-	debtLimit = admit.Burst / admit.Slowdown / 2
+	debtLimit = admit.Burst / 4
 )
 
 // PassLength is the least time from the start of a pass that made some writes to the start of
@@ -159,7 +159,7 @@ func (w *streamWriter) pass() (writes uint64) {
 	now := began
 	for _, s := range due {
 		if w.debt >= debtLimit {
-			_ = w.server.throttle.Wait(admit.Watchers, w.debt, nil)
+			_ = w.server.shares.Writers.Wait(admit.Watchers, w.debt, nil)
 			w.debt = 0
 			w.takeNews() // the rest of a long pass should not get old states
 			now = monotonic.Mono()

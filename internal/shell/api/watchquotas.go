@@ -19,10 +19,10 @@ const (
 // watchQuotas has the keys that each caller watches, and in how many streams. streams.mu guards it.
 //
 // Invariant: no count is 0, and no caller's map is empty.
-type watchQuotas map[admit.Owner]map[*topic]int
+type watchQuotas map[admit.Caller]map[*topic]int
 
 // check tells why a caller may not watch some more keys. Topics are those that anybody watches.
-func (q watchQuotas) check(o admit.Owner, isUser bool, keys []object.Key, topics map[object.Key]*topic) *problem.Problem {
+func (q watchQuotas) check(o admit.Caller, isUser bool, keys []object.Key, topics map[object.Key]*topic) *problem.Problem {
 	own := q[o]
 	added, absent := 0, 0
 	for _, key := range keys {

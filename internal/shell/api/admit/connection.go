@@ -35,11 +35,11 @@ const (
 	condemned
 )
 
-// Open prepares the zero value for a stranger's socket, whose work waits for a throttle.
-func (c *Connection) Open(raw net.Conn, from netip.Prefix, t *Throttle) {
+// Open prepares the zero value for a stranger's socket, whose work is paid for from some shares.
+func (c *Connection) Open(raw net.Conn, from netip.Prefix, shares Shares) {
 	c.Address, c.opened = from, time.Now()
 	c.Socket.Conn = raw
-	c.Socket.Account = Account{throttle: t, closed: make(chan struct{}), Caller: Caller{Address: from, Fresh: true}, timed: true}
+	c.Socket.Account = Account{throttle: shares.Arrivals, later: shares.Other, closed: make(chan struct{}), caller: Caller{Address: from}, timed: true}
 }
 
 // BeginRequest notes that a request is under way. It reports false if the connection has been chosen to be closed.

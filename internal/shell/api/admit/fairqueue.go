@@ -15,6 +15,20 @@ const (
 	longestRound = time.Second
 )
 
+// ahead is the group of the callers that go before all others. No token has such a name.
+const ahead = "the proxy"
+
+var (
+	// Watchers stands for all streams together. Where it shares a throttle, a crowd of new connections would otherwise silence
+	// the streams, whose clients would then join that crowd. It asks for about half a burst at a time, and the rest is the others'.
+	Watchers = Caller{Group: ahead, Name: "watchers"}
+	// begun stands for the requests that have had their turn, and have further steps to pay for.
+	// A request would otherwise wait behind all other callers at each step.
+	begun = Caller{Group: ahead, Name: "begun"}
+	// acceptor stands for a listener, since nobody can have a turn before being accepted.
+	acceptor = Caller{Group: ahead, Name: "listener"}
+)
+
 // fairQueue lets callers take turns, however many waiters each has. Each has so many turns in a round,
 // and those of an earlier round go first. The round before the latest stays open for callers that have not
 // used it. So one that asks for less than the others goes ahead of them all, and does not wait behind
@@ -44,8 +58,8 @@ type queue struct {
 
 type waiter struct {
 	cost  time.Duration
-	timed bool        // see throttle.enter
-	next  *time.Timer // likewise
+	timed bool // it needs a seat
+	seat  seat
 	ready chan struct{}
 	queue *queue
 	place *list.Element // nil once it is out of its queue
@@ -108,7 +122,7 @@ func (f *fairQueue) nextTurn(who Caller) int { return max(f.next[who], f.oldest*
 func (f *fairQueue) place(q *queue) {
 	f.joined++
 	q.round, q.joined = f.nextTurn(q.caller)/turnsPerRound, f.joined
-	if q.caller.ahead {
+	if q.caller.Group == ahead {
 		q.round = -1
 	}
 }

@@ -14,7 +14,7 @@ type line struct {
 }
 
 func (l *line) join(name string, greedy bool) Caller {
-	who := Caller{Token: name}
+	who := Caller{Name: name}
 	l.greedy[who] = greedy
 	l.add(who, &waiter{ready: make(chan struct{})})
 	return who
@@ -24,7 +24,7 @@ func (l *line) serve() Caller {
 	who := l.first().queue.caller
 	l.releaseFirst()
 	if l.greedy[who] {
-		l.join(who.Token, true)
+		l.join(who.Name, true)
 	}
 	return who
 }
@@ -58,12 +58,12 @@ func TestACallerThatAsksForLittleGoesAheadOfACrowd(t *testing.T) {
 
 func TestACrowdIsKnownByItsTurnsBeforeAnyoneWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		th, bot := &Throttle{}, Caller{Token: "bot"}
+		th, bot := ofFirstCore(halfCore), Caller{Name: "bot"}
 		for range turnsPerRound {
 			must(t, th.Wait(bot, time.Microsecond, nil))
 		}
 		th.add(bot, new(waiter))
-		th.add(Caller{Token: "ann"}, new(waiter))
+		th.add(Caller{Name: "ann"}, new(waiter))
 		if th.first().queue.caller == bot {
 			t.Error("a caller that has had its turns goes ahead of a newcomer")
 		}

@@ -6,18 +6,6 @@ import (
 	"slices"
 )
 
-// Owner is whom a connection or a stream counts for.
-type Owner struct {
-	// Group is a service token's name, or anyUser. However many accounts a crowd has, it is one
-	// group, and so cannot take more from a service or an operator than one rival token could.
-	Group string
-	// Name is the token's, the user's, or else the address.
-	Name string
-}
-
-// anyUser is the group of all users.
-const anyUser = "any user"
-
 // Ledger records who has how much of something that can fill up, and so who gives way: of the group
 // that has most, the owner who has most. Of equals it is the one whose amount changed longest ago.
 // The zero value is empty. It is not safe for concurrent use.
@@ -32,11 +20,11 @@ type Ledger[T any] struct {
 }
 
 type Share struct {
-	name      string
+	name      Caller
 	amount    int
 	changedAt uint64 // by the ledger's count of changes
 	whole     *Share // of which it is a part
-	byName    map[string]*Share
+	byName    map[Caller]*Share
 	ranked    []*Share
 	entries   [classes]list.List // oldest first
 }
@@ -50,8 +38,8 @@ type Entry struct {
 }
 
 // Add counts a thing for its owner, with an amount above 0.
-func (l *Ledger[T]) Add(thing T, o Owner, c Class, amount int) Entry {
-	s := l.All.part(o.Group).part(o.Name)
+func (l *Ledger[T]) Add(thing T, o Caller, c Class, amount int) Entry {
+	s := l.All.part(Caller{Group: o.Group}).part(o)
 	l.change(s, amount)
 	return Entry{s, c, amount, s.entries[c].PushBack(thing)}
 }
@@ -72,9 +60,9 @@ func (e *Entry) move(to Class) {
 	e.element = e.share.entries[to].PushBack(thing)
 }
 
-func (s *Share) part(name string) *Share {
+func (s *Share) part(name Caller) *Share {
 	if s.byName == nil {
-		s.byName = map[string]*Share{}
+		s.byName = map[Caller]*Share{}
 	}
 	if s.byName[name] == nil {
 		s.byName[name] = &Share{name: name, whole: s}
@@ -110,9 +98,9 @@ func (s *Share) rank(part *Share) (at int, found bool) {
 func (l *Ledger[T]) Total() int { return l.All.amount }
 
 // shareOf is nil for an owner who has nothing.
-func (l *Ledger[T]) shareOf(o Owner) *Share {
-	if group := l.All.byName[o.Group]; group != nil {
-		return group.byName[o.Name]
+func (l *Ledger[T]) shareOf(o Caller) *Share {
+	if group := l.All.byName[Caller{Group: o.Group}]; group != nil {
+		return group.byName[o]
 	}
 	return nil
 }
@@ -149,9 +137,9 @@ func (l *Ledger[T]) walk(s *Share, yield func(T) bool) (more bool) {
 
 // RicherThan finds the share that should give one unit to an owner: another group, or else another owner
 // in hers. It is nil unless that leaves the giver no poorer than her, so that equals never displace each other.
-func (l *Ledger[T]) RicherThan(o Owner) *Share {
+func (l *Ledger[T]) RicherThan(o Caller) *Share {
 	whole := &l.All
-	for _, name := range []string{o.Group, o.Name} {
+	for _, name := range []Caller{{Group: o.Group}, o} {
 		if whole == nil || len(whole.ranked) == 0 {
 			break
 		}

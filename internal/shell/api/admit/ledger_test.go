@@ -8,14 +8,14 @@ import (
 
 func TestALedgerNamesTheRichestOwnerOfTheRichestGroup(t *testing.T) {
 	var (
-		l       Ledger[Owner]
+		l       Ledger[Caller]
 		entries []Entry
-		owners  []Owner
+		owners  []Caller
 	)
 	random := rand.New(rand.NewPCG(1, 1))
 	for step := 0; step < 2000 || len(entries) > 0; step++ {
 		if step < 2000 && (len(entries) == 0 || random.IntN(5) < 3) {
-			o := Owner{fmt.Sprint(random.IntN(3)), fmt.Sprint(random.IntN(20))}
+			o := Caller{Group: fmt.Sprint(random.IntN(3)), Name: fmt.Sprint(random.IntN(20))}
 			owners = append(owners, o)
 			entries = append(entries, l.Add(o, o, Class(random.IntN(int(classes))), 1+random.IntN(3)))
 		} else {
@@ -24,7 +24,7 @@ func TestALedgerNamesTheRichestOwnerOfTheRichestGroup(t *testing.T) {
 			entries[i], owners[i] = entries[last], owners[last]
 			entries, owners = entries[:last], owners[:last]
 		}
-		total, groups, amounts := 0, map[string]int{}, map[Owner]int{}
+		total, groups, amounts := 0, map[string]int{}, map[Caller]int{}
 		for i, o := range owners {
 			total += entries[i].Amount
 			groups[o.Group] += entries[i].Amount

@@ -67,7 +67,7 @@ func (r *Registry) CountOf(c Class) int {
 func (r *Registry) IsBusy(user string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.callers.First(r.callers.shareOf(Owner{anyUser, user}), func(c *Connection) bool { return c.state.Load() != waiting }) != nil
+	return r.callers.First(r.callers.shareOf(Caller{Group: anyUser, Name: user}), func(c *Connection) bool { return c.state.Load() != waiting }) != nil
 }
 
 // Usage is the room that is left, and the number of bodies that are still arriving.

@@ -92,7 +92,7 @@ func (r *Registry) Admit(c *Connection) bool {
 		r.drop(victim)
 		r.Evicted.Add(1)
 	}
-	r.enter(c, Owner{Name: c.Address.String()}, Anonymous)
+	r.enter(c, Caller{Address: c.Address}, Anonymous)
 	if r.suspects.Has(c.Address) {
 		c.place.suspected = r.suspected.PushBack(c)
 	}
@@ -114,7 +114,7 @@ func (r *Registry) strangerToReplace(newcomer *Connection) *Connection {
 		return oldest
 	}
 	c := r.victimIn(&r.addresses, Anonymous)
-	own := r.addresses.shareOf(Owner{Name: newcomer.Address.String()}).size()
+	own := r.addresses.shareOf(Caller{Address: newcomer.Address}).size()
 	if c == nil || newcomer.opened.Sub(c.opened) < introduction && c.place.share.amount <= own+ordinaryShare {
 		return nil
 	}
@@ -137,7 +137,7 @@ func (r *Registry) ledgerOf(c Class) *Ledger[*Connection] {
 	return &r.callers
 }
 
-func (r *Registry) enter(c *Connection, o Owner, as Class) {
+func (r *Registry) enter(c *Connection, o Caller, as Class) {
 	c.place.Entry = r.ledgerOf(as).Add(c, o, as, 1)
 	c.place.queued = r.queues[as].PushBack(c)
 }
@@ -160,7 +160,7 @@ func (r *Registry) Claim(c *Connection, by Credential) bool {
 	if c.place.class == Anonymous {
 		r.suspects.Remove(c.Address)
 	}
-	o, limit := by.Owner(), by.Token.Connections
+	o, limit := by.Caller(), by.Token.Connections
 	if r.callers.shareOf(o) != c.place.share {
 		for limit > 0 && r.callers.shareOf(o).size() >= limit {
 			idle := r.callers.First(r.callers.shareOf(o), func(other *Connection) bool { return other.place.class != Streaming && other.condemnIfIdle() })

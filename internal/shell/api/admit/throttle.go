@@ -1,187 +1,143 @@
 package admit
 
 import (
+	"math"
 	"net"
-	"net/netip"
+	"os"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
 )
 
-// The API shares a processor with the core, and Go looks at the peers' sockets and the
-// disk only when no goroutine has work. An operation waits for the door and the core, which
-// pace its connection. Nothing paces any other work: handshakes, refusals, health checks, large
-// bodies, bytes that come one at a time. So a connection pays for all that it causes, in
-// estimated processor time. Each operation earns it enough credit for one ordinary
-// request, and what exceeds its credit waits for the throttle.
-//
-// A stranger chooses what is parsed and computed, and so can make any estimate wrong. Until a request
-// has shown a token its work is therefore also timed, and the throttle is charged what exceeds the estimate.
-
-// What things cost, erring high. journal/floods.md has the measurements.
 const (
-	connectionCost = 60 * time.Microsecond
-	HandshakeCost  = 500 * time.Microsecond
-	SyscallCost    = 10 * time.Microsecond
-	RequestCost    = 10 * time.Microsecond
-	byteInCost     = 8 * time.Nanosecond // most of it is parsing
-	byteOutCost    = time.Nanosecond
-	// QuestionCost is that of a small question to the core, and ReportCost that of
-	// an answer which is put together from many parts.
-	QuestionCost = 50 * time.Microsecond
-	ReportCost   = 2 * time.Millisecond
-
-	operationCredit = 150 * time.Microsecond
-)
-
-// Caller is a party among whom the throttle is fair: a token, or else an address.
-type Caller struct {
-	Token   string
-	Address netip.Prefix
-	// Fresh marks connections that have yet to make their first request. They have a
-	// queue of their own, since a token may be about to show.
-	Fresh bool
-	// ahead marks those that go before all others.
-	ahead bool
-}
-
-// Watchers stands for all streams together. It goes ahead of those who wait at the throttle, since
-// a crowd of new connections would otherwise silence the streams, whose clients would then join that
-// crowd. It asks for about half a burst at a time, and the rest is the others'.
-var Watchers = Caller{Token: "watchers", ahead: true}
-
-// begun stands for the requests that have had their turn, and have further steps to pay for. They
-// go ahead too, or a request would wait behind all other callers at each step.
-var begun = Caller{Token: "begun", ahead: true}
-
-// stepsPerTurn may follow the first in one turn: the request, its token, its signature and its route.
-const stepsPerTurn = 4
-
-// Account is what one connection may spend without waiting. Only the connection's
-// own goroutine changes it.
-type Account struct {
-	throttle *Throttle
-	closed   chan struct{} // closed with the connection
-	Caller   Caller
-	Credit   time.Duration // negative for a debt, which the next Spend settles
-	steps    int           // that are left of its turn, which ends with the next read at the latest
-	waited   atomic.Int64  // nanoseconds, in all
-
-	timed     bool          // while its request has shown no token
-	working   time.Time     // since when its work is being timed; zero while it waits
-	estimated time.Duration // what it has paid since its last read, and not yet used
-	next      *time.Timer   // if set, the throttle's queue stands still until this one rests
-}
-
-// Rest must come before any wait, which would otherwise count as work. The next read, write or spend ends it.
-func (a *Account) Rest() {
-	if a.working.IsZero() {
-		return
-	}
-	if a.estimated -= time.Since(a.working); a.estimated < 0 {
-		a.throttle.charge(-a.estimated)
-		a.estimated = 0
-	}
-	a.working = time.Time{}
-	if a.next != nil && a.next.Stop() {
-		a.throttle.release()
-	}
-	a.next = nil
-}
-
-func (a *Account) work() {
-	if a.timed && a.working.IsZero() {
-		a.working = time.Now()
-	}
-}
-
-// EarnCredit pays for one ordinary request, whose operation the door and the core pace.
-func (a *Account) EarnCredit() { a.Credit = operationCredit }
-
-func (a *Account) StartTiming() {
-	a.timed = true
-	a.work()
-}
-
-func (a *Account) StopTiming() {
-	a.Rest()
-	a.timed = false
-}
-
-// Spend returns when work of that cost may be done, or with net.ErrClosed.
-func (a *Account) Spend(cost time.Duration) error {
-	defer a.work()
-	a.estimated += cost
-	a.Credit -= cost
-	if a.Credit >= 0 {
-		return nil
-	}
-	debt := -a.Credit
-	a.Credit = 0
-	who := begun
-	if a.steps == 0 {
-		who, a.steps = a.Caller, stepsPerTurn
-	} else {
-		a.steps--
-	}
-	a.Rest()
-	began := time.Now()
-	var err error
-	a.next, err = a.throttle.enter(who, debt, a.timed, a.closed)
-	a.waited.Add(int64(time.Since(began)))
-	return err
-}
-
-// Throttle lets work have half of one processor, a millisecond at a time. Callers
-// that have to wait take turns, however many connections each has.
-type Throttle struct {
-	mu sync.Mutex
-	// busyUntil is when the work that was let through will have been paid for.
-	busyUntil time.Time
-	fairQueue
-	releasing bool // a call of release is due, as it is whenever work waits
-	delayed   uint64
-	// surcharge is how many times more than once each cost counts.
-	surcharge time.Duration
-}
-
-const (
-	// Slowdown is the time that work is charged for, as a multiple of its cost.
-	Slowdown = 2
-	Burst    = Slowdown * time.Millisecond
+	// halfCore is the most that a throttle takes of the processor on which operations run.
+	halfCore = 0.5
+	// Burst is how far a throttle lets work run ahead of its share. At half a core, that is a millisecond of work.
+	Burst = 2 * time.Millisecond
 	// mostOwed bounds what it costs others if some timed work waits, or the process is stopped meanwhile.
 	mostOwed = 100 * time.Millisecond
+	// A throttle borrows processors once it has let busyWork through within busySpan, and returns them
+	// after a second in which it used less than that rate. Each of those stops the world, so they must be rare.
+	busyWork, busySpan = 10 * time.Millisecond, 40 * time.Millisecond
 )
 
+// Throttle keeps some work to a share of the cores. Callers that have to wait take turns,
+// however many connections each has.
+//
+// Operations must keep a processor that is often idle, or their peers and disk would not be heard. So a throttle
+// gives out half a core at most, until it has borrowed processors for its whole share.
+//
+// Work whose cost is only known afterwards also needs a seat, of which there is one for each of those
+// processors. However wrong its estimates are, it then cannot keep more of them busy.
+//
+// Invariant: whenever work waits, a release is scheduled, or the first in line needs a seat and all are taken.
+type Throttle struct {
+	share     float64 // in cores
+	mayBorrow bool    // its share is not of the first core
+
+	mu sync.Mutex
+	fairQueue
+	cores     float64   // what it gives out now
+	busyUntil time.Time // when the work that was let through will have been paid for
+	seated    int
+	scheduled bool // a call of release is due
+	delayed   uint64
+
+	borrowing  bool
+	spent      time.Duration
+	spentSince time.Time
+}
+
+// seat is the timer that frees a seat, if its work has not rested within mostOwed. It is nil for none.
+type seat = *time.Timer
+
+// ofFirstCore makes a throttle for a part of the core on which operations run.
+func ofFirstCore(part float64) *Throttle { return &Throttle{share: part, cores: part} }
+
+func ofFurtherCores(cores float64) *Throttle {
+	return &Throttle{share: cores, mayBorrow: true, cores: halfCore}
+}
+
+// Wait returns when work of a known cost may be done, or with net.ErrClosed.
 func (t *Throttle) Wait(who Caller, cost time.Duration, closed <-chan struct{}) error {
-	_, err := t.enter(who, cost, false, closed)
+	_, err := t.enter(who, &waiter{cost: cost}, closed, time.Time{})
 	return err
 }
 
-// enter is Wait. Timed work leaves the queue alone, since only its end tells whether there is time for more.
-// It gets the timer of the next release, which it should then bring forward.
-func (t *Throttle) enter(who Caller, cost time.Duration, timed bool, closed <-chan struct{}) (next *time.Timer, err error) {
+// enter is Wait. It gives timed work a seat, and may do so together with an error.
+func (t *Throttle) enter(who Caller, w *waiter, closed <-chan struct{}, deadline time.Time) (_ seat, err error) {
 	t.mu.Lock()
-	if now := time.Now(); !t.releasing && t.admit(cost, now, 0) {
+	if now := time.Now(); t.first() == nil && t.hasSeatFor(w) && t.admit(w.cost, now, 0) {
 		t.count(who, now)
+		t.seatIfTimed(w)
 		t.mu.Unlock()
-		return nil, nil
+		return w.seat, nil
 	}
-	w := &waiter{cost: cost, timed: timed, ready: make(chan struct{})}
+	w.ready = make(chan struct{})
 	t.add(who, w)
 	t.delayed++
-	if !t.releasing {
-		t.scheduleRelease()
-	}
+	t.release()
 	t.mu.Unlock()
+	var overdue <-chan time.Time
+	if !deadline.IsZero() {
+		overdue = time.After(time.Until(deadline))
+	}
 	select {
 	case <-w.ready:
-		return w.next, nil
+		return w.seat, nil
 	case <-closed:
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.remove(w)
-		return w.next, net.ErrClosed
+		err = net.ErrClosed
+	case <-overdue:
+		err = os.ErrDeadlineExceeded
+	}
+	t.change(func() { t.remove(w) })
+	return w.seat, err
+}
+
+// extend lets work that has a seat go on with its next step, if that need not wait.
+func (t *Throttle) extend(cost time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.admit(cost, time.Now(), Burst)
+}
+
+func (t *Throttle) hasSeatFor(w *waiter) bool { return !w.timed || float64(t.seated) < t.cores }
+
+func (t *Throttle) seatIfTimed(w *waiter) {
+	if w.timed {
+		t.seated++
+		w.seat = time.AfterFunc(mostOwed, t.freeSeat)
+	}
+}
+
+func (t *Throttle) leave(s seat) {
+	if s != nil && s.Stop() {
+		t.freeSeat()
+	}
+}
+
+func (t *Throttle) freeSeat() { t.change(func() { t.seated-- }) }
+
+// change does something under the lock, after which more work may be able to go.
+func (t *Throttle) change(do func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	do()
+	t.release()
+}
+
+// release lets one burst of the waiting work through, and up to another if its timer is late.
+// Go's usually are, and the more so the busier the machine is.
+func (t *Throttle) release() {
+	for w := t.first(); !t.scheduled && w != nil && t.hasSeatFor(w); w = t.first() {
+		if !t.admit(w.cost, time.Now(), Burst) {
+			t.scheduled = true
+			time.AfterFunc(time.Until(t.busyUntil), func() { t.change(func() { t.scheduled = false }) })
+			return
+		}
+		t.seatIfTimed(w)
+		t.releaseFirst()
 	}
 }
 
@@ -193,11 +149,8 @@ func (t *Throttle) admit(cost time.Duration, now time.Time, madeUp time.Duration
 		return false
 	}
 	t.busyUntil = now.Add(ahead + t.price(cost))
+	t.meter(cost, now)
 	return true
-}
-
-func (t *Throttle) price(cost time.Duration) time.Duration {
-	return Slowdown * cost * (1 + t.surcharge)
 }
 
 // charge makes up for work that has just been done, and was not paid for.
@@ -208,31 +161,37 @@ func (t *Throttle) charge(took time.Duration) {
 	if ahead := max(t.busyUntil.Sub(now), -took); ahead < mostOwed {
 		t.busyUntil = now.Add(min(ahead+t.price(took), mostOwed))
 	}
+	t.meter(took, now)
 }
 
-func (t *Throttle) scheduleRelease() {
-	t.releasing = true
-	time.AfterFunc(time.Until(t.busyUntil), t.release)
+func (t *Throttle) price(cost time.Duration) time.Duration {
+	return time.Duration(float64(cost) / t.cores)
 }
 
-// release lets one burst of the waiting work through, and up to another if its timer is late.
-// Go's usually are, and the more so the busier the machine is.
-func (t *Throttle) release() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.releasing = false
-	for now := time.Now(); t.first() != nil; t.releaseFirst() {
-		if !t.admit(t.first().cost, now, Burst) {
-			t.scheduleRelease()
-			return
-		}
-		if w := t.first(); w.timed {
-			t.releasing = true
-			w.next = time.AfterFunc(mostOwed, t.release)
-			t.releaseFirst()
-			return
-		}
+// meter counts some work, and has processors borrowed if there is much.
+func (t *Throttle) meter(cost time.Duration, now time.Time) {
+	if !t.borrowing && now.Sub(t.spentSince) > busySpan {
+		t.spent, t.spentSince = 0, now
 	}
+	t.spent += cost
+	if !t.borrowing && t.spent >= busyWork && t.mayBorrow {
+		t.borrowing = true
+		go t.borrow()
+	}
+}
+
+// borrow gives out the whole share, on processors of its own, for as long as there is much work.
+func (t *Throttle) borrow() {
+	for range int(math.Ceil(t.share)) {
+		runtimetune.BorrowProc()
+		defer runtimetune.ReturnProc()
+	}
+	t.change(func() { t.cores = t.share })
+	for busy := true; busy; {
+		time.Sleep(time.Second)
+		t.change(func() { busy, t.spent = t.spent >= busyWork*(time.Second/busySpan), 0 })
+	}
+	t.change(func() { t.cores, t.borrowing = halfCore, false })
 }
 
 // Delays counts the times that work has had to wait.

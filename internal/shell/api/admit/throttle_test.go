@@ -17,7 +17,7 @@ import (
 func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost = 100 * time.Microsecond
-		th, closed := &Throttle{}, make(chan struct{})
+		th, closed := ofFirstCore(halfCore), make(chan struct{})
 		var all sync.WaitGroup
 		stop := sync.OnceFunc(func() { close(closed); all.Wait(); time.Sleep(time.Second) })
 		defer stop()
@@ -25,7 +25,7 @@ func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 			done := new(atomic.Int64)
 			for range connections {
 				all.Go(func() {
-					for th.Wait(Caller{Token: token}, cost, closed) == nil {
+					for th.Wait(Caller{Name: token}, cost, closed) == nil {
 						done.Add(int64(cost))
 					}
 				})
@@ -40,7 +40,7 @@ func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 			}
 		}
 		began := time.Now()
-		must(t, th.Wait(Caller{Token: "newcomer"}, cost, nil))
+		must(t, th.Wait(Caller{Name: "newcomer"}, cost, nil))
 		if wait := time.Since(began); wait > Burst {
 			t.Errorf("a newcomer waited %v", wait)
 		}
@@ -59,7 +59,7 @@ func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
 	for credit, want := range map[time.Duration]error{HandshakeCost / 2: net.ErrClosed, 2 * HandshakeCost: nil} {
 		near, far := net.Pipe()
 		go func() { _ = tls.Client(far, client).Handshake(); _ = far.Close() }()
-		choked := &Throttle{busyUntil: time.Now().Add(time.Hour)}
+		choked := chokedFor(time.Hour)
 		s := &Socket{Conn: near, Account: Account{throttle: choked, closed: make(chan struct{}), Credit: credit}}
 		close(s.closed)
 		if err := tls.Server(s, server).Handshake(); !errors.Is(err, want) {
@@ -72,7 +72,7 @@ func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
 func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, _ := net.Pipe()
-		th := &Throttle{busyUntil: time.Now().Add(time.Minute)}
+		th := chokedFor(time.Minute)
 		c := &Connection{Socket: Socket{Conn: near, Account: Account{throttle: th}}}
 		u := &Uploads{free: 100, slow: time.Second, held: map[string]int64{}}
 		u.Grow(u.Begin("a", c), 50)
@@ -90,8 +90,8 @@ func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
 
 func TestATurnCoversTheStepsOfOneRequestAndNoMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const cost, crowd = Burst / Slowdown, 100
-		th, closed := &Throttle{}, make(chan struct{})
+		const cost, crowd = Burst / 2, 100
+		th, closed := ofFirstCore(halfCore), make(chan struct{})
 		var all sync.WaitGroup
 		defer func() { close(closed); all.Wait(); time.Sleep(time.Second) }()
 		near, far := net.Pipe()
@@ -100,7 +100,7 @@ func TestATurnCoversTheStepsOfOneRequestAndNoMore(t *testing.T) {
 		// waits reports whether something waits behind a crowd of newcomers that has come just before it.
 		waits := func(do func()) bool {
 			for range crowd {
-				all.Go(func() { _ = th.Wait(Caller{Token: rand.Text()}, cost, closed) })
+				all.Go(func() { _ = th.Wait(Caller{Name: rand.Text()}, cost, closed) })
 			}
 			synctest.Wait()
 			began := time.Now()
@@ -123,12 +123,12 @@ func TestATurnCoversTheStepsOfOneRequestAndNoMore(t *testing.T) {
 func TestALateTimerIsMadeUpForByOneBurstAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const waiters, perBurst = 100, 10
-		th := &Throttle{busyUntil: time.Now().Add(-time.Minute)}
+		th := chokedFor(-time.Minute)
 		for range waiters {
-			th.add(Caller{}, &waiter{cost: Burst / Slowdown / perBurst, ready: make(chan struct{})})
+			th.add(Caller{}, &waiter{cost: Burst / 2 / perBurst, ready: make(chan struct{})})
 		}
-		th.release()
 		th.mu.Lock()
+		th.release()
 		released := waiters - th.first().queue.waiters.Len()
 		th.mu.Unlock()
 		if released != 2*perBurst {
@@ -136,6 +136,67 @@ func TestALateTimerIsMadeUpForByOneBurstAtMost(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	})
+}
+
+// overwork has some connections work as fast as a throttle lets them, each step for so long though it pays for less.
+// It returns the cores that they used in the second of two seconds, and the most that ever worked at once.
+func overwork(th *Throttle, estimate, takes time.Duration) (cores float64, atOnce int) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	working, began, closed := 0, time.Now(), make(chan struct{})
+	for range 100 {
+		all.Go(func() {
+			a := &Account{throttle: th, closed: closed, caller: Caller{Name: rand.Text()}, timed: true}
+			for ; a.Spend(estimate) == nil && time.Since(began) < 2*time.Second; a.Rest() {
+				mu.Lock()
+				working++
+				atOnce = max(atOnce, working)
+				if time.Since(began) >= time.Second {
+					cores += takes.Seconds()
+				}
+				mu.Unlock()
+				time.Sleep(takes)
+				mu.Lock()
+				working--
+				mu.Unlock()
+			}
+			a.Rest()
+		})
+	}
+	time.Sleep(2 * time.Second)
+	close(closed)
+	all.Wait()
+	time.Sleep(3 * time.Second)
+	return cores, atOnce
+}
+
+func TestStrangersGetTheirShareOfTheCoresHoweverWrongTheEstimates(t *testing.T) {
+	for cores, share := range map[int]float64{1: 0.5, 2: 0.5, 3: 4. / 3, 4: 2, 64: 4} {
+		for _, estimate := range []time.Duration{10 * time.Microsecond, time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				th := NewShares(cores).Arrivals
+				got, atOnce := overwork(th, estimate, time.Millisecond)
+				if got > 1.01*share || got < 0.95*share || float64(atOnce) >= share+1 {
+					t.Errorf("of %d cores, work that was estimated at %v took %.2f, and %d at once", cores, estimate, got, atOnce)
+				}
+				if th.cores != halfCore || th.borrowing || th.seated != 0 {
+					t.Errorf("afterwards the throttle gives out %v cores, and %d seats are taken", th.cores, th.seated)
+				}
+			})
+		}
+	}
+}
+
+func TestTheSharesLeaveOperationsHalfACoreAtLeast(t *testing.T) {
+	if s := NewShares(1); s.Arrivals != s.Other || s.Writers != s.Other || s.Other.share != halfCore {
+		t.Error("a single core has more than one share")
+	}
+	for cores := 2; cores <= 64; cores++ {
+		s := NewShares(cores)
+		if left := float64(cores) - s.Arrivals.share - s.Writers.share - s.Other.share; left < 0.499 {
+			t.Errorf("of %d cores, %.2f are left", cores, left)
+		}
+	}
 }
 
 func must(t testing.TB, err error) {
@@ -151,4 +212,10 @@ func selfSigned() (server, client *tls.Config) {
 	client = s.Client().Transport.(*http.Transport).TLSClientConfig
 	client.ServerName = "127.0.0.1"
 	return s.TLS, client
+}
+
+func chokedFor(lasts time.Duration) *Throttle {
+	th := ofFirstCore(halfCore)
+	th.Choke(lasts)
+	return th
 }

@@ -12,9 +12,6 @@ import (
 // acceptsPerTurn take about half a burst.
 const acceptsPerTurn = 8
 
-// acceptor stands for a listener. It goes ahead, since nobody can have a turn before being accepted.
-var acceptor = Caller{Token: "the listener", ahead: true}
-
 // PacedListener pays for each connection before it is taken, since a client may hang up without a byte.
 // Those who come faster than that wait in the kernel. One goroutine may call Accept.
 type PacedListener struct {
@@ -47,8 +44,8 @@ func (l *PacedListener) Close() error {
 }
 
 // PeerPort gives those who connect to a listener a quarter of a processor, in turns by address. That is
-// apart from the clients' half, so that no flood of clients can keep proxies apart. Its connections are transport.Metered.
-func PeerPort(l net.Listener) net.Listener { return peerPort{Pace(l, &Throttle{surcharge: 1})} }
+// apart from the clients' shares, so that no flood of clients can keep proxies apart. Its connections are transport.Metered.
+func PeerPort(l net.Listener) net.Listener { return peerPort{Pace(l, ofFirstCore(halfCore/2))} }
 
 type peerPort struct{ *PacedListener }
 
@@ -58,7 +55,7 @@ func (l peerPort) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &peerSocket{Socket: Socket{Conn: raw}}
-	c.Account = Account{throttle: l.throttle, closed: make(chan struct{}), Caller: Caller{Address: source.Of(raw)}, timed: true}
+	c.Account = Account{throttle: l.throttle, closed: make(chan struct{}), caller: Caller{Address: source.Of(raw)}, timed: true}
 	return c, nil
 }
 

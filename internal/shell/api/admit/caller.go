@@ -1,0 +1,34 @@
+package admit
+
+import (
+	"net/netip"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/users"
+)
+
+// Caller is whom time and space are counted for: a service token, a user, or else the address of a stranger.
+type Caller struct {
+	// Group is a service token's name, or anyUser. However many accounts a crowd has, it is one group,
+	// and so cannot take more space from a service or an operator than one rival token could.
+	Group string
+	// Name is the token's or the user's.
+	Name    string
+	Address netip.Prefix
+}
+
+// anyUser is the group of all users.
+const anyUser = "any user"
+
+// Credential is a token that has been accepted.
+type Credential struct {
+	Token    *atlas.Token
+	Identity *users.Identity // nil unless the token is a user's
+}
+
+func (c Credential) Caller() Caller {
+	if c.Identity != nil {
+		return Caller{Group: anyUser, Name: c.Token.Name}
+	}
+	return Caller{Group: c.Token.Name, Name: c.Token.Name}
+}

@@ -1,0 +1,41 @@
+package admit
+
+import "runtime"
+
+// Shares divides a proxy's cores among the kinds of work that are not operations.
+//
+// The first core is for operations, and Other may take half of it. Of the further cores, Writers may take
+// a third, or half a core if that is more, and Arrivals the rest. So on four cores they have one and two.
+// With a single core, all three are the same half of it.
+type Shares struct {
+	// Arrivals is for new connections: accepting, the handshake, and the first request as far as its token.
+	Arrivals *Throttle
+	// Writers is for writing to watchers.
+	Writers *Throttle
+	// Other is for the rest: refusals, health checks, metrics, pages and large bodies.
+	Other *Throttle
+}
+
+// mostCores is how many cores the shares are reckoned from at most. A larger machine most likely runs more than this proxy.
+const mostCores = 7
+
+// Cores is how many the process may use. It is read before package runtimetune changes that setting.
+var Cores = runtime.GOMAXPROCS(0)
+
+func NewShares(cores int) Shares {
+	other := ofFirstCore(halfCore)
+	if cores == 1 {
+		return Shares{other, other, other}
+	}
+	further := float64(min(cores, mostCores) - 1)
+	writers := max(further/3, halfCore)
+	return Shares{Arrivals: ofFurtherCores(further - writers), Writers: ofFurtherCores(writers), Other: other}
+}
+
+// Delays counts the times that work has had to wait.
+func (s Shares) Delays() uint64 {
+	if s.Arrivals == s.Other {
+		return s.Other.Delays()
+	}
+	return s.Arrivals.Delays() + s.Writers.Delays() + s.Other.Delays()
+}
