@@ -254,7 +254,7 @@ func (cs *clients) finish(e *clientOp) {
 
 func (cs *clients) followUp(e *clientOp) {
 	for i, version := range e.Outcome.Versions {
-		cs.seen[e.Op.Keys[i]] = version
+		cs.seen[e.Keys()[i]] = version
 	}
 	cs.knownKeys.ran(&e.Record)
 	if cs.answer != nil && e.Op.Writes > 0 {

@@ -35,7 +35,7 @@ def run(objects, job, ctx):
 )
 
 var compiledJobs = sync.OnceValue(func() *procedure.Module {
-	module, err := procedure.Compile(jobsModule, jobsSource)
+	module, err := procedure.Compile(jobsModule, jobsSource+findSource)
 	if err != nil {
 		panic(err)
 	}

@@ -32,7 +32,7 @@ func (c knownKeys) sent(op *object.Operation) {
 
 func (c knownKeys) ran(r *history.Record) {
 	for i, version := range r.Outcome.Versions {
-		if key := r.Op.Keys[i]; version != 0 && kept(key) && c[key] != nil {
+		if key := r.Keys()[i]; version != 0 && kept(key) && c[key] != nil {
 			c[key].since = min(c[key].since, r.Answered)
 		}
 	}

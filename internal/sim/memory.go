@@ -55,9 +55,10 @@ func (cs *clients) judgeShortage(e *clientOp, outcome object.Outcome) {
 		return
 	}
 	deletes := e.Op.Txn != nil && slices.ContainsFunc(e.Op.Txn.Put, func(p object.Put) bool { return len(p.Value) == 0 })
-	shrinks := false
+	shrinks, keys := false, e.Op.WithFound(outcome.Found).Keys
 	for i, version := range outcome.Versions {
-		shrinks = shrinks || i < int(e.Op.Writes) && outcome.Status == object.Succeeded && cs.shrank(written{e.Op.Keys[i], version})
+		mayWrite := i < int(e.Op.Writes) || i >= len(e.Op.Keys)
+		shrinks = shrinks || mayWrite && outcome.Status == object.Succeeded && cs.shrank(written{keys[i], version})
 	}
 	if !deletes && !shrinks {
 		violate("#%d ran while every proxy's memory was full", e.number)

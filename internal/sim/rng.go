@@ -37,6 +37,7 @@ const (
 	clockPlanStream
 	callerPlanStream
 	freezePlanStream
+	needPlanStream
 )
 
 func newRng(seed, stream uint64) rng {

@@ -23,7 +23,9 @@ type Rules struct {
 type Call struct {
 	Function    string
 	Write, Read []Position
-	Claims      []object.Claim // which the token must have
+	// NeedWrite and NeedRead are the keys that the procedure may find: any number for each position, in any order.
+	NeedWrite, NeedRead []Position
+	Claims              []object.Claim // which the token must have
 }
 
 // Position is a place in a call's list of keys.
@@ -74,10 +76,7 @@ type KeySet uint16
 func (s KeySet) Has(position int) bool { return s&(1<<position) != 0 }
 
 // MayCall reports whether op.User may make a call, by the first rule that fits it.
-//
-// The keys that she was free to choose must exist. Otherwise she could have a procedure create
-// a second cart for her in another region, or any number of objects.
-func (r *Rules) MayCall(op *object.Operation) (mustExist KeySet, allowed bool) {
+func (r *Rules) MayCall(op *object.Operation) (grant Grant, allowed bool) {
 	for i := range r.Calls {
 		rule := &r.Calls[i]
 		if rule.Function != op.Call.Function || !hasClaims(op.User, rule.Claims) {
@@ -85,12 +84,12 @@ func (r *Rules) MayCall(op *object.Operation) (mustExist KeySet, allowed bool) {
 		}
 		m := match{user: op.User}
 		written, writesFit := m.fitsList(rule.Write, op.Keys[:op.Writes])
-		read, readsFit := m.fitsList(rule.Read, op.Keys[op.Writes:])
+		read, readsFit := m.fitsList(rule.Read, op.Named()[op.Writes:])
 		if writesFit && readsFit {
-			return written | read<<op.Writes, true
+			return Grant{MustExist: written | read<<op.Writes, rule: rule, match: m}, true
 		}
 	}
-	return 0, false
+	return Grant{}, false
 }
 
 func (m *match) fitsList(positions []Position, keys []object.Key) (mustExist KeySet, fit bool) {

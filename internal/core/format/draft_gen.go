@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "e9950e916d4b421a"
+const goldenDigest = "caacf52fb3afad85"

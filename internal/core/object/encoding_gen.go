@@ -1096,217 +1096,6 @@ func (z *OpID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o = msgp.AppendUint8(o, uint8(z.Status))
-	o = msgp.AppendString(o, z.Detail)
-	o = msgp.AppendBytes(o, z.Result)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
-	for za0001 := range z.Versions {
-		o = msgp.AppendUint64(o, uint64(z.Versions[za0001]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Got)))
-	for za0002 := range z.Got {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Got[za0002].Version))
-		o = msgp.AppendBytes(o, z.Got[za0002].JSON)
-	}
-	o = msgp.AppendBool(o, z.Error)
-	if z.Context == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Context.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Context")
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FollowUps)))
-	for za0003 := range z.FollowUps {
-		if z.FollowUps[za0003] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.FollowUps[za0003].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "FollowUps", za0003)
-				return
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Status")
-			return
-		}
-		z.Status = Status(zb0002)
-	}
-	z.Detail, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Detail")
-		return
-	}
-	z.Result, bts, err = msgp.ReadBytesBytes(bts, z.Result)
-	if err != nil {
-		err = msgp.WrapError(err, "Result")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Versions")
-		return
-	}
-	if cap(z.Versions) >= int(zb0003) {
-		z.Versions = (z.Versions)[:zb0003]
-	} else {
-		z.Versions = make([]Version, zb0003)
-	}
-	for za0001 := range z.Versions {
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Versions", za0001)
-				return
-			}
-			z.Versions[za0001] = Version(zb0004)
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Got")
-		return
-	}
-	if cap(z.Got) >= int(zb0005) {
-		z.Got = (z.Got)[:zb0005]
-	} else {
-		z.Got = make([]Value, zb0005)
-	}
-	for za0002 := range z.Got {
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Got", za0002)
-			return
-		}
-		if zb0006 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-			return
-		}
-		{
-			var zb0007 uint64
-			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Got", za0002, "Version")
-				return
-			}
-			z.Got[za0002].Version = Version(zb0007)
-		}
-		z.Got[za0002].JSON, bts, err = msgp.ReadBytesBytes(bts, z.Got[za0002].JSON)
-		if err != nil {
-			err = msgp.WrapError(err, "Got", za0002, "JSON")
-			return
-		}
-	}
-	z.Error, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Error")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Context = nil
-	} else {
-		if z.Context == nil {
-			z.Context = new(Context)
-		}
-		bts, err = z.Context.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Context")
-			return
-		}
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FollowUps")
-		return
-	}
-	if cap(z.FollowUps) >= int(zb0008) {
-		z.FollowUps = (z.FollowUps)[:zb0008]
-	} else {
-		z.FollowUps = make([]*FollowUp, zb0008)
-	}
-	for za0003 := range z.FollowUps {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.FollowUps[za0003] = nil
-		} else {
-			if z.FollowUps[za0003] == nil {
-				z.FollowUps[za0003] = new(FollowUp)
-			}
-			bts, err = z.FollowUps[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FollowUps", za0003)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Detail) + msgp.BytesPrefixSize + len(z.Result) + msgp.ArrayHeaderSize + (len(z.Versions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Got {
-		s += 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Got[za0002].JSON)
-	}
-	s += msgp.BoolSize
-	if z.Context == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Context.Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.FollowUps {
-		if z.FollowUps[za0003] == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.FollowUps[za0003].Msgsize()
-		}
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Place) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2462,6 +2251,217 @@ func (z *firstOperation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *firstOutcome) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	o = msgp.AppendString(o, z.Detail)
+	o = msgp.AppendBytes(o, z.Result)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
+	for za0001 := range z.Versions {
+		o = msgp.AppendUint64(o, uint64(z.Versions[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Got)))
+	for za0002 := range z.Got {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Got[za0002].Version))
+		o = msgp.AppendBytes(o, z.Got[za0002].JSON)
+	}
+	o = msgp.AppendBool(o, z.Error)
+	if z.Context == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Context.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Context")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FollowUps)))
+	for za0003 := range z.FollowUps {
+		if z.FollowUps[za0003] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.FollowUps[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowUps", za0003)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstOutcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Status")
+			return
+		}
+		z.Status = Status(zb0002)
+	}
+	z.Detail, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Detail")
+		return
+	}
+	z.Result, bts, err = msgp.ReadBytesBytes(bts, z.Result)
+	if err != nil {
+		err = msgp.WrapError(err, "Result")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Versions")
+		return
+	}
+	if cap(z.Versions) >= int(zb0003) {
+		z.Versions = (z.Versions)[:zb0003]
+	} else {
+		z.Versions = make([]Version, zb0003)
+	}
+	for za0001 := range z.Versions {
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions", za0001)
+				return
+			}
+			z.Versions[za0001] = Version(zb0004)
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Got")
+		return
+	}
+	if cap(z.Got) >= int(zb0005) {
+		z.Got = (z.Got)[:zb0005]
+	} else {
+		z.Got = make([]Value, zb0005)
+	}
+	for za0002 := range z.Got {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Got", za0002)
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Got", za0002, "Version")
+				return
+			}
+			z.Got[za0002].Version = Version(zb0007)
+		}
+		z.Got[za0002].JSON, bts, err = msgp.ReadBytesBytes(bts, z.Got[za0002].JSON)
+		if err != nil {
+			err = msgp.WrapError(err, "Got", za0002, "JSON")
+			return
+		}
+	}
+	z.Error, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Error")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Context = nil
+	} else {
+		if z.Context == nil {
+			z.Context = new(Context)
+		}
+		bts, err = z.Context.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Context")
+			return
+		}
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FollowUps")
+		return
+	}
+	if cap(z.FollowUps) >= int(zb0008) {
+		z.FollowUps = (z.FollowUps)[:zb0008]
+	} else {
+		z.FollowUps = make([]*FollowUp, zb0008)
+	}
+	for za0003 := range z.FollowUps {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FollowUps[za0003] = nil
+		} else {
+			if z.FollowUps[za0003] == nil {
+				z.FollowUps[za0003] = new(FollowUp)
+			}
+			bts, err = z.FollowUps[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowUps", za0003)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstOutcome) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Detail) + msgp.BytesPrefixSize + len(z.Result) + msgp.ArrayHeaderSize + (len(z.Versions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Got {
+		s += 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Got[za0002].JSON)
+	}
+	s += msgp.BoolSize
+	if z.Context == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Context.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.FollowUps {
+		if z.FollowUps[za0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.FollowUps[za0003].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *since2Dates) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2544,8 +2544,8 @@ func (z *since2Dates) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *since2Operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0002 := range z.Keys {
@@ -2597,6 +2597,7 @@ func (z *since2Operation) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendUint64(o, uint64(z.Canonical))
+	o = msgp.AppendUint8(o, z.Found)
 	return
 }
 
@@ -2608,8 +2609,8 @@ func (z *since2Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
@@ -2807,6 +2808,11 @@ func (z *since2Operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Canonical = Fingerprint(zb0011)
 	}
+	z.Found, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Found")
+		return
+	}
 	o = bts
 	return
 }
@@ -2842,7 +2848,248 @@ func (z *since2Operation) Msgsize() (s int) {
 			s += 1 + msgp.StringPrefixSize + len(z.User.Claims[za0003].Name) + msgp.StringPrefixSize + len(z.User.Claims[za0003].Value)
 		}
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since2Outcome) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	o = msgp.AppendString(o, z.Detail)
+	o = msgp.AppendBytes(o, z.Result)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
+	for za0001 := range z.Versions {
+		o = msgp.AppendUint64(o, uint64(z.Versions[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Got)))
+	for za0002 := range z.Got {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Got[za0002].Version))
+		o = msgp.AppendBytes(o, z.Got[za0002].JSON)
+	}
+	o = msgp.AppendBool(o, z.Error)
+	if z.Context == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Context.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Context")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FollowUps)))
+	for za0003 := range z.FollowUps {
+		if z.FollowUps[za0003] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.FollowUps[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowUps", za0003)
+				return
+			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Found)))
+	for za0004 := range z.Found {
+		o = msgp.AppendString(o, string(z.Found[za0004]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since2Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Status")
+			return
+		}
+		z.Status = Status(zb0002)
+	}
+	z.Detail, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Detail")
+		return
+	}
+	z.Result, bts, err = msgp.ReadBytesBytes(bts, z.Result)
+	if err != nil {
+		err = msgp.WrapError(err, "Result")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Versions")
+		return
+	}
+	if cap(z.Versions) >= int(zb0003) {
+		z.Versions = (z.Versions)[:zb0003]
+	} else {
+		z.Versions = make([]Version, zb0003)
+	}
+	for za0001 := range z.Versions {
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions", za0001)
+				return
+			}
+			z.Versions[za0001] = Version(zb0004)
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Got")
+		return
+	}
+	if cap(z.Got) >= int(zb0005) {
+		z.Got = (z.Got)[:zb0005]
+	} else {
+		z.Got = make([]Value, zb0005)
+	}
+	for za0002 := range z.Got {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Got", za0002)
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Got", za0002, "Version")
+				return
+			}
+			z.Got[za0002].Version = Version(zb0007)
+		}
+		z.Got[za0002].JSON, bts, err = msgp.ReadBytesBytes(bts, z.Got[za0002].JSON)
+		if err != nil {
+			err = msgp.WrapError(err, "Got", za0002, "JSON")
+			return
+		}
+	}
+	z.Error, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Error")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Context = nil
+	} else {
+		if z.Context == nil {
+			z.Context = new(Context)
+		}
+		bts, err = z.Context.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Context")
+			return
+		}
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FollowUps")
+		return
+	}
+	if cap(z.FollowUps) >= int(zb0008) {
+		z.FollowUps = (z.FollowUps)[:zb0008]
+	} else {
+		z.FollowUps = make([]*FollowUp, zb0008)
+	}
+	for za0003 := range z.FollowUps {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.FollowUps[za0003] = nil
+		} else {
+			if z.FollowUps[za0003] == nil {
+				z.FollowUps[za0003] = new(FollowUp)
+			}
+			bts, err = z.FollowUps[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowUps", za0003)
+				return
+			}
+		}
+	}
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Found")
+		return
+	}
+	if cap(z.Found) >= int(zb0009) {
+		z.Found = (z.Found)[:zb0009]
+	} else {
+		z.Found = make([]Key, zb0009)
+	}
+	for za0004 := range z.Found {
+		{
+			var zb0010 string
+			zb0010, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Found", za0004)
+				return
+			}
+			z.Found[za0004] = Key(zb0010)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since2Outcome) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Detail) + msgp.BytesPrefixSize + len(z.Result) + msgp.ArrayHeaderSize + (len(z.Versions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Got {
+		s += 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Got[za0002].JSON)
+	}
+	s += msgp.BoolSize
+	if z.Context == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Context.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.FollowUps {
+		if z.FollowUps[za0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.FollowUps[za0003].Msgsize()
+		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Found {
+		s += msgp.StringPrefixSize + len(string(z.Found[za0004]))
+	}
 	return
 }
 
@@ -2881,7 +3128,7 @@ type (
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *Operation) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Epoch == (Operation{}).Epoch && z.Canonical == (Operation{}).Canonical {
+	if z.Epoch == (Operation{}).Epoch && z.Canonical == (Operation{}).Canonical && z.Found == (Operation{}).Found {
 		return (*firstOperation)(z).MarshalMsg(b)
 	}
 	return (*since2Operation)(z).MarshalMsg(b)
@@ -2893,6 +3140,7 @@ func (z *Operation) UnmarshalMsg(b []byte) ([]byte, error) {
 	if err == nil && fields == 9 {
 		z.Epoch = (Operation{}).Epoch
 		z.Canonical = (Operation{}).Canonical
+		z.Found = (Operation{}).Found
 		return (*firstOperation)(z).UnmarshalMsg(b)
 	}
 	return (*since2Operation)(z).UnmarshalMsg(b)
@@ -2900,3 +3148,30 @@ func (z *Operation) UnmarshalMsg(b []byte) ([]byte, error) {
 
 // Msgsize returns an upper bound on the encoded size.
 func (z *Operation) Msgsize() int { return (*since2Operation)(z).Msgsize() }
+
+// The shapes of Outcome.
+type (
+	firstOutcome  Outcome
+	since2Outcome Outcome
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Outcome) MarshalMsg(b []byte) ([]byte, error) {
+	if len(z.Found) == 0 {
+		return (*firstOutcome)(z).MarshalMsg(b)
+	}
+	return (*since2Outcome)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Outcome) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 8 {
+		z.Found = (Outcome{}).Found
+		return (*firstOutcome)(z).UnmarshalMsg(b)
+	}
+	return (*since2Outcome)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Outcome) Msgsize() int { return (*since2Outcome)(z).Msgsize() }

@@ -14,6 +14,7 @@ func TestGoldenDigests(t *testing.T) {
 		}
 		var op Operation
 		s.Encodings(&op, &Outcome{})
+		op.Found = 0 // it has been given a number, and not so many keys
 		s.Line("fingerprint: %x", op.Fingerprint())
 		s.Line("user's own ID: %v", op.User.OwnID(op.ID))
 		s.Line("subject: %s", Subject("a:b", "é/1"))

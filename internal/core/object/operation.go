@@ -12,7 +12,7 @@ import (
 type Operation struct {
 	ID OpID
 	// Keys are distinct. Keys[:Writes] may be written, and if there are any,
-	// Keys[0] carries the receipt.
+	// Keys[0] carries the receipt. A call may also write those that it has found.
 	Keys   []Key
 	Writes uint8
 	Call   *Call
@@ -29,6 +29,11 @@ type Operation struct {
 	// Canonical is the fingerprint that the operation would have with its JSON in canonical spelling, or 0 if that is its own.
 	// Its receipt keeps that one, and so matches a retry however it is spelt.
 	Canonical Fingerprint `since:"2"`
+	// Found counts the keys at the end that the caller did not name, but a run of the call has asked for, with ctx.need.
+	// They say what to gather for the next run, and are no part of the request.
+	Found uint8 `since:"2"`
+	// Prefixes are those of a service token that has any, and bound the keys that its call may find. They are for its origin.
+	Prefixes []string `msg:"-"`
 	// Priority is the highest that the caller asks for. Its origin goes by the lower of this and the procedure's.
 	Priority Priority `msg:"-"`
 	// Traced asks the origin for a trace of this attempt. It is not encoded, so a retry is the same request without it.
@@ -106,6 +111,7 @@ func (op *Operation) Fingerprint() Fingerprint {
 	anonymous.Arrived = 0
 	anonymous.Epoch = 0
 	anonymous.Canonical = 0
+	anonymous.Keys, anonymous.Found = op.Named(), 0
 	if op.User != nil {
 		anonymous.User = &User{Subject: op.User.Subject}
 	}
@@ -175,7 +181,7 @@ type Outcome struct {
 	Status Status
 	Detail string // why, unless it succeeded
 	Result []byte // a procedure's result, as JSON
-	// Versions has every key's version afterwards, if the operation ran.
+	// Versions has every key's version afterwards, if the operation ran: those that were named, and then those in Found.
 	Versions []Version
 	// Got has what Txn.Get saw before the writes.
 	Got []Value
@@ -184,6 +190,8 @@ type Outcome struct {
 	// Context is what a follow-up ran in, or a call that depended on its ctx. FollowUps is what it made.
 	Context   *Context
 	FollowUps []*FollowUp
+	// Found is the keys that a call has asked for with ctx.need, in that order.
+	Found []Key `since:"2"`
 }
 
 // Size is the bytes of the text and values in the outcome.
@@ -191,6 +199,9 @@ func (o *Outcome) Size() int {
 	size := len(o.Detail) + len(o.Result) + FollowUpBytes(o.FollowUps)
 	for _, value := range o.Got {
 		size += len(value.JSON)
+	}
+	for _, key := range o.Found {
+		size += len(key)
 	}
 	return size
 }
@@ -201,7 +212,9 @@ func (o *Outcome) Size() int {
 //msgp:ignore Effects
 type Effects struct {
 	Outcome Outcome // all but Versions
-	Puts    []Put
+	Puts    []Put   // by position among the named keys and then Outcome.Found
+	// Lacking is set if a call has found a key whose object it could not be given. Only Outcome.Found then counts.
+	Lacking bool
 	// Ends is the follow-up that it would remove, if any.
 	Ends *FollowUp
 	// Fault is the text of a procedure's error, for the log. A user's outcome does not have it.

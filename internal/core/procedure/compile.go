@@ -48,6 +48,9 @@ func (c *compiler) add(tree *syntax.File) (err error) {
 	if err := c.checkLoads(tree); err != nil {
 		return err
 	}
+	if c.novelty == "" {
+		c.novelty = useOfNeed(tree)
+	}
 	if c.functions, err = instrument(tree, c.functions); err != nil {
 		return err
 	}

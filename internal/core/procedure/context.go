@@ -34,6 +34,12 @@ type context struct {
 
 	made  []*object.FollowUp
 	bytes int // their sizes together
+
+	// These are for need. Values are those of op.Keys, and the shelf may be nil.
+	values  []object.Value
+	shelf   Shelf
+	found   []object.Key
+	lacking bool
 }
 
 var _ starlark.HasAttrs = (*context)(nil)
@@ -57,7 +63,7 @@ func (c *context) Truth() starlark.Bool  { return true }
 func (c *context) Hash() (uint32, error) { return 0, errors.New("unhashable type: ctx") }
 
 func (c *context) AttrNames() []string {
-	return []string{"caller", "id", "later", "now", "region", "scheduled", "send"}
+	return []string{"caller", "id", "later", "need", "now", "region", "scheduled", "send"}
 }
 
 func (c *context) Attr(name string) (starlark.Value, error) {
@@ -74,6 +80,8 @@ func (c *context) Attr(name string) (starlark.Value, error) {
 		return starlark.Bool(c.scheduled()), nil
 	case "later":
 		return starlark.NewBuiltin("later", c.later), c.machine.meter.pay(stepsPerBigInt)
+	case "need":
+		return starlark.NewBuiltin("need", c.need), c.machine.meter.pay(stepsPerBigInt)
 	case "send":
 		return starlark.NewBuiltin("send", c.send), c.machine.meter.pay(stepsPerBigInt)
 	}
@@ -194,21 +202,13 @@ func isName(s string) bool {
 	return err == nil && len(s) <= maxNameBytes && !strings.ContainsAny(s, ".:/@")
 }
 
-// keysOf copies the keys, since a string may be a small part of a large value.
 func keysOf(write, read starlark.Indexable) (keys []object.Key, err error) {
 	if count := write.Len() + read.Len(); min(write.Len(), read.Len()) < 0 || count < 1 || count > object.MaxKeys {
 		return nil, fmt.Errorf("a call names 1 to %d keys", object.MaxKeys)
 	}
 	for _, list := range []starlark.Indexable{write, read} {
-		if _, isText := list.(starlark.String); isText {
-			return nil, errors.New("write and read are lists of keys")
-		}
 		for i := range list.Len() {
-			text, isText := list.Index(i).(starlark.String)
-			if !isText {
-				return nil, fmt.Errorf("a key is a string, not of type %s", list.Index(i).Type())
-			}
-			key, err := object.ParseKey(strings.Clone(string(text)))
+			key, err := keyAt(list, i)
 			if err != nil {
 				return nil, err
 			}

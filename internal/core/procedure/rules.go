@@ -21,6 +21,7 @@ type rulebook struct {
 	allow.Rules
 	priorities map[string]object.Priority // by procedure
 	closed     bool
+	namesNeeds bool // some rule has need_write or need_read, though perhaps an empty one
 }
 
 // declare adds the built-in functions that declare rules to a module's environment.
@@ -58,8 +59,11 @@ func many(_ *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs [
 func (b *rulebook) allowCall(args starlark.Tuple, kwargs []starlark.Tuple) error {
 	var rule allow.Call
 	write, read, absent, claims := new(starlark.List), new(starlark.List), new(starlark.List), new(starlark.Dict)
+	none := new(starlark.List)
+	needWrite, needRead := none, none
 	err := starlark.UnpackArgs("allow_call", args, kwargs,
-		"procedure", &rule.Function, "write?", &write, "read?", &read, "may_be_absent?", &absent, "claims?", &claims)
+		"procedure", &rule.Function, "write?", &write, "read?", &read, "may_be_absent?", &absent, "claims?", &claims,
+		"need_write?", &needWrite, "need_read?", &needRead)
 	if err != nil {
 		return err
 	}
@@ -67,6 +71,13 @@ func (b *rulebook) allowCall(args starlark.Tuple, kwargs []starlark.Tuple) error
 		return err
 	}
 	if rule.Read, err = parsePositions(read); err != nil {
+		return err
+	}
+	b.namesNeeds = b.namesNeeds || needWrite != none || needRead != none
+	if rule.NeedWrite, err = parsePositions(needWrite); err != nil {
+		return err
+	}
+	if rule.NeedRead, err = parsePositions(needRead); err != nil {
 		return err
 	}
 	if rule.Claims, err = parseClaims(claims); err != nil {
@@ -106,7 +117,7 @@ func markAbsent(rule *allow.Call, patterns *starlark.List) error {
 	listed, err := parsePositions(patterns)
 	for _, absent := range listed {
 		found := false
-		for _, positions := range [][]allow.Position{rule.Write, rule.Read} {
+		for _, positions := range [][]allow.Position{rule.Write, rule.Read, rule.NeedWrite, rule.NeedRead} {
 			for i := range positions {
 				if positions[i].String() == absent.String() {
 					positions[i].MayBeAbsent = true
@@ -185,13 +196,14 @@ func (b *rulebook) close(procedures map[string]*starlark.Function) error {
 
 // admit returns why a user's call may not run. Its origin has checked it already, but perhaps
 // against an earlier version of the module, and code must only ever run under its own rules.
-func (b *rulebook) admit(op *object.Operation, values []object.Value) error {
-	mustExist, allowed := b.MayCall(op)
+func (b *rulebook) admit(op *object.Operation, values []object.Value, grant *allow.Grant) error {
+	var allowed bool
+	*grant, allowed = b.MayCall(op)
 	if !allowed {
 		return rejection(b.Explain(op))
 	}
-	for i, key := range op.Keys {
-		if mustExist.Has(i) && values[i].Version == 0 {
+	for i, key := range op.Named() {
+		if grant.MustExist.Has(i) && values[i].Version == 0 {
 			return rejection("no such object: " + key)
 		}
 	}

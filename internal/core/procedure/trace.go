@@ -29,10 +29,10 @@ type Line struct {
 	Text string `json:"text"`
 }
 
-// RunTraced is RunIn with a trace. The call has the same effects, and takes the same steps.
-func (m *Module) RunTraced(ctx object.Context, op *object.Operation, values []object.Value) (object.Effects, Trace) {
+// RunTraced is RunOn with a trace. The call has the same effects, and takes the same steps.
+func (m *Module) RunTraced(shelf Shelf, ctx object.Context, op *object.Operation, values []object.Value) (object.Effects, Trace) {
 	var trace Trace
-	effects, _ := m.run(ctx, op, values, nil, MaxTime, &trace)
+	effects, _ := m.run(shelf, ctx, op, values, nil, MaxTime, &trace)
 	return effects, trace
 }
 

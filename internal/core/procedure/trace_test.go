@@ -21,7 +21,7 @@ func TestPrintingChangesNothingInATracedCall(t *testing.T) {
 			t.Fatal(err)
 		}
 		op := &object.Operation{Keys: []object.Key{"k"}, Writes: 1, Call: &object.Call{Module: "m", Function: "f"}}
-		traced, trace := module.RunTraced(object.Context{}, op, make([]object.Value, 1))
+		traced, trace := module.RunTraced(nil, object.Context{}, op, make([]object.Value, 1))
 		lines := len(trace.Printed)
 		if plain := module.Run(op, make([]object.Value, 1)); !reflect.DeepEqual(plain, traced) || len(traced.Puts) != 1 {
 			t.Errorf("%s: traced it has %+v, and otherwise %+v", body, traced, plain)

@@ -97,7 +97,7 @@ func (p *Plan) Add(c Call, held func(object.Key) *object.Object) bool {
 }
 
 // step runs the next call, and reports whether it could. A costly call ends the plan, because
-// it has to wait for its turn.
+// it has to wait for its turn. So does one that finds new keys, since a helper may not look at the shelf.
 func (p *Plan) step(clock procedure.Clock) bool {
 	if p.done == len(p.guesses) {
 		return false
@@ -109,6 +109,9 @@ func (p *Plan) step(clock procedure.Clock) bool {
 	}
 	g.effects, g.cost = g.call.Module.RunWithin(g.call.Context, g.call.Op, g.found, clock, CheapTime)
 	if g.cost.Exhausted || g.cost.Time > CheapTime {
+		return false
+	}
+	if g.effects.Lacking {
 		return false
 	}
 	for _, put := range g.effects.Puts {

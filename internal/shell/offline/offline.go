@@ -59,10 +59,12 @@ func (c *Cluster) Module(name string) *Module { return c.modules[name] }
 
 // Get returns the zero value for an absent object.
 func (c *Cluster) Get(key object.Key) object.Value {
-	if o := c.objects[key]; o != nil {
-		return o.Visible()
-	}
-	return object.Value{}
+	return c.Object(key).Visible()
+}
+
+// Object implements procedure.Shelf, for a shelf that has every key.
+func (c *Cluster) Object(key object.Key) *object.Object {
+	return cmp.Or(c.objects[key], &object.Object{Key: key})
 }
 
 // Put stores some JSON.
@@ -187,7 +189,8 @@ func (c *Cluster) run(ctx object.Context, op *object.Operation) Answer {
 	for i, key := range op.Keys {
 		values[i] = c.Get(key)
 	}
-	effects, trace := module.RunTraced(ctx, op, values)
+	effects, trace := module.RunTraced(c, ctx, op, values)
+	op = op.WithFound(effects.Outcome.Found)
 	trace = module.locate(trace)
 	if outcome := effects.Outcome; outcome.Status != object.Succeeded {
 		return Answer{Trace: trace, Err: &client.Error{Outcome: client.Rejected, Code: "rejected", Detail: cmp.Or(effects.Fault, outcome.Detail), Faulty: outcome.Error}}

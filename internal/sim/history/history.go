@@ -94,7 +94,7 @@ func (p *Part) Add(r *Record) {
 	op := operation{Operation: &r.Op, sent: r.Sent, deadline: never}
 	switch status := r.Outcome.Status; {
 	case status.Ran():
-		op.outcome = &r.Outcome
+		op.Operation, op.outcome = r.Op.WithFound(r.Outcome.Found), &r.Outcome
 		op.deadline = r.Answered + p.options.Uncertainty
 	case r.Op.Writes == 0:
 		return
@@ -105,7 +105,7 @@ func (p *Part) Add(r *Record) {
 	// What writes nothing has no receipt, so each of its attempts reads anew.
 	hasReceipt := r.Op.Writes > 0 && r.Op.ID != (object.OpID{})
 	for i := range r.Others {
-		other := operation{Operation: &r.Op, outcome: &r.Others[i], sent: r.Sent, deadline: never}
+		other := operation{Operation: r.Op.WithFound(r.Others[i].Found), outcome: &r.Others[i], sent: r.Sent, deadline: never}
 		if hasReceipt {
 			op.join(&other, &p.report)
 		} else {

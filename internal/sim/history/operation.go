@@ -62,11 +62,11 @@ func (r *Record) validate(options Options) error {
 }
 
 func (r *Record) validateOutcome(outcome *object.Outcome) error {
-	switch {
+	switch keys := len(r.Op.Named()) + len(outcome.Found); {
 	case r.IsRead() && len(outcome.Got) != 1:
 		return fmt.Errorf("a read with %d values", len(outcome.Got))
-	case !r.IsRead() && len(outcome.Versions) != len(r.Op.Keys):
-		return fmt.Errorf("%d versions for %d keys", len(outcome.Versions), len(r.Op.Keys))
+	case !r.IsRead() && len(outcome.Versions) != keys:
+		return fmt.Errorf("%d versions for %d keys", len(outcome.Versions), keys)
 	}
 	return nil
 }
@@ -93,7 +93,11 @@ const (
 
 func (op *operation) role(i int, options Options) role {
 	switch {
-	case i >= int(op.Writes), op.outcome != nil && op.outcome.Status != object.Succeeded:
+	case op.outcome != nil && op.outcome.Status != object.Succeeded:
+		return reads
+	case i >= len(op.Named()):
+		return mayWrite
+	case i >= int(op.Writes):
 		return reads
 	case op.Call != nil && options.CallsUpdate && op.context().Allowance == 0:
 		return writes

@@ -27,6 +27,9 @@ import (
 // that is sent again later may simply be recorded again.
 type Record struct {
 	// Op is the request. A read has one key, no ID, and neither Call nor Txn.
+	//
+	// The keys that a call has found are in its outcome. If that is unknown, Op must have
+	// all that it may have found (see WithFound), or its writes will seem to have no writer.
 	Op object.Operation
 	// Sent is a time no later than the first attempt left, and Answered one no
 	// earlier than Outcome arrived. All records count from one origin, such as
@@ -35,7 +38,7 @@ type Record struct {
 	// Outcome is the first answer that says the operation ran. Failing that it is
 	// a refusal if every attempt was refused, and otherwise TimedOut or TooOld.
 	//
-	// Versions follows Op.Keys, and Got follows Op.Txn.Get. A read that succeeded
+	// Versions follows the named keys and then Found, and Got follows Op.Txn.Get. A read that succeeded
 	// has its value in Got[0], which is the zero Value for an absent key.
 	Outcome object.Outcome
 	// Others are the answers to duplicates that ran and differ from Outcome.
@@ -71,6 +74,9 @@ func (r *Record) Refuse(status object.Status) {
 		r.Outcome = object.Outcome{Status: status}
 	}
 }
+
+// Keys are those that were named, and then those that the outcome says were found.
+func (r *Record) Keys() []object.Key { return r.Op.WithFound(r.Outcome.Found).Keys }
 
 // IsRead tells a read of one object from a transaction or a call.
 func (r *Record) IsRead() bool { return r.Op.Call == nil && r.Op.Txn == nil }
@@ -141,7 +147,7 @@ func sameResult(a, b []byte) bool {
 // sameVerdict compares all but versions. The wording of a rejection is no
 // promise, and the API does not always tell its two kinds apart.
 func sameVerdict(a, b *object.Outcome) bool {
-	return (a.Status == object.Succeeded) == (b.Status == object.Succeeded) &&
+	return (a.Status == object.Succeeded) == (b.Status == object.Succeeded) && slices.Equal(a.Found, b.Found) &&
 		sameResult(a.Result, b.Result) && slices.EqualFunc(a.Got, b.Got, sameValue) && slices.EqualFunc(a.FollowUps, b.FollowUps, sameFollowUp)
 }
 

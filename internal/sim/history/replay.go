@@ -154,18 +154,28 @@ func (s *store) try(o opNum) trial {
 	}
 	op := s.load(o)
 	t.effects = evaluate(op, t.before, s.options.Call)
-	t.answered = op.outcome != nil && sameVerdict(op.outcome, &t.effects.Outcome)
+	t.answered = op.outcome != nil && !t.effects.Lacking && sameVerdict(op.outcome, &t.effects.Outcome)
 	return t
 }
 
 func evaluate(op *operation, values []object.Value, call Call) object.Effects {
 	switch {
 	case op.Call != nil:
-		return call(op.context(), op.Operation, values)
+		return placePuts(op.Operation, call(op.context(), op.Operation, values))
 	case op.Txn != nil:
 		return op.Txn.Run(op.Keys, values)
 	}
 	return object.Effects{Outcome: object.Outcome{Got: values}}
+}
+
+// placePuts numbers a call's puts by the keys of its record. Those are more than it has found, if its outcome is unknown.
+func placePuts(op *object.Operation, effects object.Effects) object.Effects {
+	if ran := op.WithFound(effects.Outcome.Found); ran != op {
+		for i, put := range effects.Puts {
+			effects.Puts[i].Key = uint8(slices.Index(op.Keys, ran.Keys[put.Key]))
+		}
+	}
+	return effects
 }
 
 // current reports whether a trial's keys are still as it found them.

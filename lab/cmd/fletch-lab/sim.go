@@ -206,6 +206,7 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 			plan.Faults = append(plan.Faults, sim.Fault(name))
 		}
 	}
+	plan.DrawNeeds()
 	return plan
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -157,8 +156,7 @@ func (x *Request) Needs(anyOf atlas.Scopes) *problem.Problem {
 
 // Covers reports whether the token may touch every key that starts with s.
 func (x *Request) Covers(s string) bool {
-	prefixes := x.Token.Prefixes
-	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(s, p) })
+	return object.Covered(x.Token.Prefixes, s)
 }
 
 // MayTouch checks keys against a service token's prefixes, or against what a user may read. She

@@ -38,7 +38,14 @@ func appendName(b []byte, i int, key object.Key) []byte {
 	return append(append(append(b, '"'), key...), `":`...)
 }
 
-func appendVersions(b []byte, keys []object.Key, versions []object.Version) []byte {
+// appendVersions tells a user only of the keys that she named. Those that her call found may come from objects that she cannot read.
+func appendVersions(b []byte, op *object.Operation, outcome *object.Outcome) []byte {
+	keys, versions := op.Keys, outcome.Versions
+	if op.User == nil {
+		keys = op.WithFound(outcome.Found).Keys
+	} else {
+		versions = versions[:len(versions)-len(outcome.Found)]
+	}
 	b = append(b, '{')
 	for i, version := range versions {
 		b = strconv.AppendUint(appendName(b, i, keys[i]), uint64(version), 10)
@@ -52,12 +59,12 @@ func AppendTxnAnswer(b []byte, op *object.Operation, outcome *object.Outcome) []
 		b = append(appendName(b, i, op.Keys[op.Txn.Get[i]]), '{')
 		b = append(AppendValue(b, value), '}')
 	}
-	return append(appendVersions(append(b, `},"versions":`...), op.Keys, outcome.Versions), '}')
+	return append(appendVersions(append(b, `},"versions":`...), op, outcome), '}')
 }
 
 func AppendCallAnswer(b []byte, op *object.Operation, outcome *object.Outcome) []byte {
 	b = AppendJSON(append(b, `{"result":`...), outcome.Result)
-	b = appendVersions(append(b, `,"versions":`...), op.Keys, outcome.Versions)
+	b = appendVersions(append(b, `,"versions":`...), op, outcome)
 	if showsContext(op, outcome) {
 		b = appendContext(b, outcome)
 	}

@@ -172,6 +172,7 @@ func (s *Runner) runCall(x *Request, name string) *problem.Problem {
 	if p := x.mayCall(op); p != nil {
 		return p
 	}
+	op.Prefixes = x.Token.Prefixes
 	outcome, p := s.Submit(x, op, problem.ConditionFailed)
 	if x.Identity != nil {
 		s.rates.Fine(x.Token.Name, admit.AbsentKeyCost*time.Duration(absentKeys(op, &outcome, x.Waited+x.Timeout)), time.Now())
@@ -241,7 +242,7 @@ func (s *Runner) Submit(x *Request, op *object.Operation, unmet problem.Kind) (o
 	}
 	if outcome.Status.Ran() {
 		if p != nil {
-			p.Versions = appendVersions(nil, op.Keys, outcome.Versions)
+			p.Versions = appendVersions(nil, op, &outcome)
 			p.Error = outcome.Error
 		}
 		if outcome.Error && op.User != nil {

@@ -1,0 +1,145 @@
+package procedure
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.starlark.net/starlark"
+	"go.starlark.net/syntax"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// NeedSince is the cluster version that has ctx.need.
+const NeedSince = extendedSince
+
+// stepsPerNeed pays for checking a key against the rules, and looking it up.
+const stepsPerNeed = 100
+
+// Shelf has the objects that ctx.need can take at once.
+type Shelf interface {
+	// Object returns nil if the object is elsewhere.
+	Object(key object.Key) *object.Object
+}
+
+// errLacking stops a run that has asked for an object which is elsewhere. Starlark cannot catch it.
+var errLacking = errors.New("the call needs an object that is not here")
+
+// need is ctx.need. The objects that it adds follow the named ones in the machine's handles.
+func (c *context) need(_ *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+	var write, read starlark.Indexable = starlark.Tuple{}, starlark.Tuple{}
+	if len(args) > 0 {
+		return nil, errors.New("need takes write = [keys] and read = [keys]")
+	}
+	if err := starlark.UnpackArgs(b.Name(), nil, kwargs, "write?", &write, "read?", &read); err != nil {
+		return nil, err
+	}
+	var objects []starlark.Value
+	for at, list := range []starlark.Indexable{write, read} {
+		for i := range list.Len() {
+			key, err := keyAt(list, i)
+			if err != nil {
+				return nil, fmt.Errorf("need: %w", err)
+			}
+			h, err := c.take(key, at == 0)
+			if err != nil {
+				return nil, err
+			}
+			objects = append(objects, h)
+		}
+	}
+	if c.lacking { // only now, so that all that are missing are fetched at once
+		return nil, errLacking
+	}
+	return starlark.NewList(objects), nil
+}
+
+// keyAt copies the key, since a string may be a small part of a large value.
+func keyAt(list starlark.Indexable, i int) (object.Key, error) {
+	if _, isText := list.(starlark.String); isText {
+		return "", errors.New("write and read are lists of keys")
+	}
+	text, isText := list.Index(i).(starlark.String)
+	if !isText {
+		return "", fmt.Errorf("a key is a string, not of type %s", list.Index(i).Type())
+	}
+	return object.ParseKey(strings.Clone(string(text)))
+}
+
+// handles is all the objects that the call has so far.
+func (c *context) handles() []handle { return c.machine.handles[:len(c.op.Named())+len(c.found)] }
+
+// take returns the call's one handle of a key, and makes it if the key is new to the call.
+func (c *context) take(key object.Key, write bool) (*handle, error) {
+	if err := c.machine.meter.pay(stepsPerNeed); err != nil {
+		return nil, err
+	}
+	handles := c.handles()
+	for i := range handles {
+		if h := &handles[i]; h.name == key && write && !h.writable {
+			return nil, fmt.Errorf("need: cannot write %s, which the call already has only to read", key)
+		} else if h.name == key {
+			return h, nil
+		}
+	}
+	mustExist, err := c.mayTake(key, write)
+	if err != nil {
+		return nil, err
+	}
+	value, here := c.valueOf(key)
+	h := &c.machine.handles[len(handles)]
+	*h = handle{machine: c.machine, name: key, stored: value, writable: write}
+	c.found = append(c.found, key)
+	c.lacking = c.lacking || !here
+	if here && mustExist && value.Version == 0 {
+		// The key is left out, since it may come from an object that she cannot read.
+		return nil, rejection("no such object: one that the procedure needs")
+	}
+	return h, nil
+}
+
+func (c *context) mayTake(key object.Key, write bool) (mustExist bool, err error) {
+	switch {
+	case len(c.handles()) == object.MaxKeys:
+		return false, fmt.Errorf("need: a call has at most %d keys", object.MaxKeys)
+	case write && c.op.Writes == 0 && !c.scheduled():
+		// Its receipt must be where every retry looks, whatever keys that one would find.
+		return false, errors.New("need: a call that needs keys to write must itself name a key to write")
+	case c.op.User == nil:
+		return false, nil
+	}
+	mustExist, allowed := c.machine.grant.MayNeed(key, write)
+	switch {
+	case allowed:
+		return mustExist, nil
+	case write:
+		return false, fmt.Errorf("need: %s does not fit need_write in the rule that allows this call", key)
+	}
+	return false, fmt.Errorf("need: %s fits neither need_read nor need_write in the rule that allows this call", key)
+}
+
+// valueOf looks among the values that the run was given, and then on its shelf.
+func (c *context) valueOf(key object.Key) (value object.Value, here bool) {
+	if i := slices.Index(c.op.Keys, key); i >= 0 {
+		return c.values[i], true
+	}
+	if c.shelf != nil {
+		if o := c.shelf.Object(key); o != nil {
+			return o.Visible(), true
+		}
+	}
+	return object.Value{}, false
+}
+
+// useOfNeed finds where a file first names ctx.need, or returns "". Nothing else has such a method.
+func useOfNeed(tree *syntax.File) (place string) {
+	syntax.Walk(tree, func(node syntax.Node) bool {
+		if dot, is := node.(*syntax.DotExpr); is && dot.Name.Name == "need" && place == "" {
+			place = dot.Name.NamePos.String() + ": ctx.need"
+		}
+		return place == ""
+	})
+	return place
+}
