@@ -10,9 +10,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -47,7 +45,7 @@ type Event struct {
 	Object
 }
 
-// Watch follows up to 64 keys. For each key it yields committed states in their order. It may
+// Watch follows up to 512 keys. For each key it yields committed states in their order. It may
 // skip some, and always reaches the newest. The first is at least as new as every write that was
 // acknowledged before the call. There is no order between keys.
 //
@@ -58,14 +56,17 @@ func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, err
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		w := watch{client: c, names: keys, keys: map[string]*watchedKey{}, patience: firstPatience, losses: make(losses, len(c.proxies.urls))}
+		w := watch{client: c, keys: map[string]*watchedKey{}, patience: firstPatience, losses: make(losses, len(c.proxies.urls))}
 		w.tell = func(e Event) {
 			if ctx.Err() == nil && !yield(e, nil) {
 				cancel()
 			}
 		}
 		for _, key := range keys {
-			w.keys[key] = &watchedKey{}
+			if w.keys[key] == nil {
+				w.keys[key] = &watchedKey{}
+				w.names = append(w.names, key)
+			}
 		}
 		if err := w.run(ctx); err != nil && ctx.Err() == nil {
 			yield(Event{}, err)
@@ -101,6 +102,8 @@ type watchedKey struct {
 	version      uint64
 	// What the present stream has said: anything at all, a state, and that the key is stale.
 	mentioned, stated, doubted bool
+	// value is that of the last state, for changes to apply to. The caller has a copy of her own.
+	value []byte
 }
 
 func (w *watch) run(ctx context.Context) *Error {
@@ -201,11 +204,6 @@ func (w *watch) follow(ctx context.Context, base, token string) result {
 	return result{err: failure(Refused, w.read(resp.Body, silence))}
 }
 
-// watchPath leaves unescaped what may be, since the line of a request is limited.
-func watchPath(keys []string) string {
-	return "/v1/watch?lease=true&" + strings.NewReplacer("%2F", "/", "%3A", ":", "%40", "@").Replace(url.Values{"key": keys}.Encode())
-}
-
 func (w *watch) read(stream io.Reader, silence *time.Timer) error {
 	for _, key := range w.keys {
 		key.mentioned = false
@@ -218,6 +216,7 @@ func (w *watch) read(stream io.Reader, silence *time.Timer) error {
 	lines := bufio.NewScanner(timedReader{stream, silence, last, func() { w.setBehind(true) }})
 	lines.Buffer(nil, longestLine)
 	var e Event
+	var changes []byte
 	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		advance, line, err := bufio.ScanLines(data, atEOF)
 		if advance == 0 && e.Kind != "" { // an event that trickles in holds up all that follows
@@ -230,12 +229,19 @@ func (w *watch) read(stream io.Reader, silence *time.Timer) error {
 		case "event":
 			e.Kind = kindOf(value)
 		case "data":
-			if err := parseObject(value, &e.Object); err != nil {
+			if e.Kind == changesKind {
+				changes = append(changes[:0], value...)
+			} else if err := parseObject(value, &e.Object); err != nil {
 				return err
 			}
 		case "":
 			if len(value) > 0 { // a comment
 				w.takeHeartbeat(value, last)
+			} else if e.Kind == changesKind {
+				if err := w.takeChanges(changes, last); err != nil {
+					return err
+				}
+				e = Event{}
 			} else if e.Kind != "" {
 				w.setBehind(w.behind || last.ended())
 				w.take(e)
@@ -334,6 +340,7 @@ func (w *watch) take(e Event) {
 		key.doubted = false
 		w.patience = firstPatience
 	case Changed:
+		key.value = append(key.value[:0], e.Value...)
 		if !key.stated { // a new stream would begin with the same keys again, and might never get to the last
 			key.stated = true
 			w.leaveAt = time.Time{}

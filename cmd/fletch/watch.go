@@ -24,7 +24,7 @@ func newWatch() *cobra.Command {
 		Use:     "watch KEY...",
 		GroupID: groupUse,
 		Short:   "Print the states of some keys as they change",
-		Long: `Print the states of up to 64 keys as they change, until interrupted. States come in their
+		Long: `Print the states of up to 512 keys as they change, until interrupted. States come in their
 order, and some may be skipped. "stale" says that a key's holder is out of reach, and "live" that
 it is back. If the proxy fails, the watch goes on at another.`,
 		Example: `  fletch watch event/0/counter@osaka

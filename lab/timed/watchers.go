@@ -165,7 +165,7 @@ func (s *streams) happen() {
 		return
 	}
 	s.next = 0
-	s.restedAt = max(now+1, s.began+api.PassLength(s.told, p.processor.load))
+	s.restedAt = max(now+1, s.began+api.PassLength(s.told, s.told, p.processor.load))
 	if s.news {
 		s.plan(s.restedAt)
 	} else if len(s.all) > 0 {

@@ -15,9 +15,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 from urllib.request import Request, urlopen
 
-from fletch import Client, Event, Object, ProcedureError, Refused, Rejected, new_id
+from fletch import Client, Event, Object, ProcedureError, Refused, Rejected, _changes, new_id
 
 BINARY = os.environ.get("FLETCH_BINARY") or Path(__file__).resolve().parents[3] / "bin/fletch"
 
@@ -113,6 +114,21 @@ class RealCluster(unittest.TestCase):
         self.assertEqual(self.client.module("typo", 1)["source"], COUNTER)
         self.assertEqual(self.client.roll_back("typo", 1), 4)
         self.assertEqual(self.client.call("typo.add", write=["typo"], args=1).result, 1)
+
+    def test_a_watch_rebuilds_each_state_of_256_keys_from_its_changes(self):
+        client = self.enterContext(self.client_of(self.proxies))
+        keys = [f"stadium/{i >> 7}/{i}{'@osaka' if i % 100 else ''}" for i in range(256)]
+
+        def value(key, step):
+            return {"free": 104 - 3 * step, "note": "é€😀\u2028" * (step % 3), "id": 2**62 + step, "map": key * 9}
+
+        with client.watch(keys) as watch, ThreadPoolExecutor(32) as pool, mock.patch("fletch._changes._patch", wraps=_changes._patch) as patch:
+            states = (event for event in watch if event.type == "object")
+            for step in range(5):
+                versions = list(pool.map(lambda key: client.put(key, value(key, step)), keys))
+                seen = {event.key: (event.version, event.value) for _, event in zip(keys, states)}
+                self.assertEqual(seen, {key: (version, value(key, step)) for key, version in zip(keys, versions)})
+        patch.assert_called()
 
     def test_writers_and_a_watcher_outlive_a_pause_and_a_kill(self):
         total, pause_at, kill_at = 400, 100, 250

@@ -37,6 +37,12 @@ class Watches(Case):
         broken = self.proxy(stream(state(1), b'event: object\ndata: {"key": "k", "version": 2}\n'))
         self.expect([broken, self.proxy(stream(state(1), state(3)))], seen(1), STALE, LIVE, seen(3))
 
+    def test_it_applies_a_change_and_starts_a_new_stream_if_one_does_not_fit(self):
+        for misfit in b"PQQPR", b"PQQ~R7", b"QQP", b"PQ!":
+            changes = [b"event: changes\ndata: %s\n\n" % data for data in (b"PQQPR2", misfit)]
+            first = self.proxy(stream(b'event: object\ndata: {"key":"k","version":1,"value":1}\n\n', *changes, then=heartbeats))
+            self.expect([first, self.proxy(stream(state(9)))], seen(1), seen(2), STALE, seen(9), LIVE)
+
     @mock.patch("fletch._watch.SILENCE", 0.5)
     def test_it_leaves_a_silent_proxy(self):
         self.expect([self.proxy(stream(state(1), then=silence)), self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)

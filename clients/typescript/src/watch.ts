@@ -1,4 +1,5 @@
 import { parseProblem } from "./attempt.js";
+import { States, watchPath } from "./changes.js";
 import { FletchError, type Problem } from "./error.js";
 import { Lease, silenceMs } from "./lease.js";
 import { backoff, permanent } from "./operation.js";
@@ -158,6 +159,7 @@ export class Watch<T> {
     for (const key of this.#keys.values()) Object.assign(key, { mentioned: false, stated: false, doubted: false });
     this.#behind = false;
     const lease = new Lease();
+    const states = new States([...this.#keys.keys()]);
     const decoder = new TextDecoder();
     let text = "";
     this.#leaveAt = Infinity;
@@ -166,7 +168,7 @@ export class Watch<T> {
       text = blocks.pop() ?? "";
       for (const block of blocks) {
         proxy.cluster.hearStream(block);
-        yield* this.#take(block, lease);
+        for (const whole of states.expand(block)) yield* this.#take(whole, lease);
         this.#heardAt = performance.now();
       }
       // An event that trickles in holds up all that follows. It is read to its end, or a slow link would get none.
@@ -236,11 +238,6 @@ export class Watch<T> {
     key.stale = stale;
     yield { type: stale ? "stale" : "live", key: name };
   }
-}
-
-/** Leaves unescaped what may be, since the line of a request is limited. */
-function watchPath(keys: string[]): string {
-  return `/v1/watch?lease=true&${keys.map((key) => `key=${encodeURIComponent(key).replace(/%2F|%3A|%40/g, decodeURIComponent)}`).join("&")}`;
 }
 
 function sleep(ms: number, signal?: AbortSignal): Promise<void> {

@@ -118,6 +118,30 @@ def divide(objects, args):
     assert.deepEqual((await client.endpoints()).map((e) => e.name).sort(), ["storefront-bank", "storefront-warehouse"]); // those of fletch dev
   });
 
+  await t.test("rebuilds each state of 256 watched keys from its changes", async (t) => {
+    const keys = Array.from({ length: 256 }, (_, i) => `stadium/${i >> 7}/${i}${i % 100 ? "@osaka" : ""}`);
+    const value = (key: string, step: number) => ({ step, free: 104 - 3 * step, note: "é€😀\u2028".repeat(step % 3), id: 2n ** 62n + BigInt(step), map: key.repeat(9) });
+    const last = 4;
+    const write = async (step: number) => {
+      for (let i = 0; i < keys.length; i += 32) await Promise.all(keys.slice(i, i + 32).map((key) => client.put(key, value(key, step))));
+    };
+    await write(0);
+    const decode = t.mock.method(TextDecoder.prototype, "decode");
+    const steps = new Map<string, number>();
+    let written = 0;
+    for await (const event of client.watch<{ step: number }>(keys, { signal: t.signal })) {
+      if (event.type !== "object") continue;
+      assert.deepEqual(event.value, value(event.key, written));
+      steps.set(event.key, event.version);
+      if (steps.size < keys.length) continue;
+      if (written === last) break;
+      steps.clear();
+      await write(++written);
+    }
+    assert.equal(steps.get(keys[200]!), (await client.get(keys[200]!))?.version);
+    assert.ok(decode.mock.calls.some((call) => call.result?.includes("event: changes")));
+  });
+
   await t.test("counts exactly while its proxy, which holds the counter, is killed", async () => {
     const [workers, each] = [8, 12];
     await client.put("hits", 0);

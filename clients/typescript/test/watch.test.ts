@@ -56,6 +56,13 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
     assert.deepEqual(await watch(t, 4, ends(object(1)), sends(object(1) + object(2))), ["é1", "stale", "live", "é2"]);
   });
 
+  test("applies a change, and starts a new stream if one does not fit", async (t) => {
+    const changes = (data: string) => `event: changes\ndata: ${data}\n\n`;
+    for (const misfit of ["PQQSR", "PQQ~R7", "QQP", "PQ!"]) {
+      assert.deepEqual(await watch(t, 5, sends(object(1) + changes("PQQSR2") + changes(misfit)), sends(object(3))), ["é1", "é2", "stale", "é3", "live"]);
+    }
+  });
+
   test("takes silence for a broken stream", async (t) => {
     assert.deepEqual(await watch(t, 4, sends(object(1)), sends(object(2))), ["é1", "stale", "é2", "live"]);
   });

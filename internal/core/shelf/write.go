@@ -1,8 +1,9 @@
 package shelf
 
 import (
-	"bytes"
 	"slices"
+
+	"github.com/halden-market/fletch/internal/core/patch"
 )
 
 // Most writes change a small part of a value, and every byte of an entry is sent
@@ -13,8 +14,8 @@ const worthKeeping = 32
 
 // Shorten cuts from a write of a whole value the ends that it shares with the old one.
 func (w *Write) Shorten(old []byte) {
-	head := commonHead(old, w.Value)
-	tail := commonTail(old[head:], w.Value[head:])
+	head := patch.CommonHead(old, w.Value)
+	tail := patch.CommonTail(old[head:], w.Value[head:])
 	w.whole = w.Value
 	if head+tail >= worthKeeping {
 		w.Value = w.Value[head : len(w.Value)-tail]
@@ -49,28 +50,4 @@ func (w *Write) over(old []byte) []byte {
 		return w.whole
 	}
 	return slices.Concat(old[:w.Head], w.Value, old[len(old)-w.Tail:])
-}
-
-const stride = 32 // bytes compared at once
-
-func commonHead(a, b []byte) (n int) {
-	most := min(len(a), len(b))
-	for n+stride <= most && bytes.Equal(a[n:n+stride], b[n:n+stride]) {
-		n += stride
-	}
-	for n < most && a[n] == b[n] {
-		n++
-	}
-	return n
-}
-
-func commonTail(a, b []byte) (n int) {
-	most := min(len(a), len(b))
-	for n+stride <= most && bytes.Equal(a[len(a)-n-stride:len(a)-n], b[len(b)-n-stride:len(b)-n]) {
-		n += stride
-	}
-	for n < most && a[len(a)-n-1] == b[len(b)-n-1] {
-		n++
-	}
-	return n
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/shell/api/admit"
@@ -21,21 +22,27 @@ func (w *streamWriter) payForAbsentKeys(s *stream, now time.Duration) bool {
 		return true
 	}
 	s.paidAt = now
-	cost := s.absentCost(now)
+	cost := s.absentCost()
 	return cost == 0 || w.server.rates.Add(s.owner.Name, cost, admit.RateBurst, time.Now()) == 0
 }
 
 // payForLingering charges the user of a stream that is about to be dropped.
-func (w *streamWriter) payForLingering(s *stream, now time.Duration) {
-	w.server.rates.Fine(s.owner.Name, lingerPeriods*s.absentCost(now), time.Now())
+func (w *streamWriter) payForLingering(s *stream) {
+	w.server.rates.Fine(s.owner.Name, lingerPeriods*s.absentCost(), time.Now())
+}
+
+// unjudged reports whether it is too early to tell which of a user's keys are absent. Her stream is not dropped
+// until then, or she could either hang up without paying, or be fined for reloading a seat map.
+func (s *stream) unjudged(now time.Duration) bool {
+	return s.perRequest > 0 && now-s.began < admit.FairTimeout && slices.ContainsFunc(s.keys, func(k watched) bool { return k.topic.shown.AsOf == 0 })
 }
 
 // absentCost is how much of her rate a user's stream takes in one period. The watchers of a key share its cost.
-// Keys without a state count only if she has left no time for one, since an outage is not her doing.
-func (s *stream) absentCost(now time.Duration) (cost time.Duration) {
+// Keys without a state do not count, since an outage is not her doing.
+func (s *stream) absentCost() (cost time.Duration) {
 	for _, k := range s.keys {
-		if state := &k.topic.shown; !state.Exists() && (state.AsOf != 0 || now-s.began < admit.FairTimeout) {
-			cost += s.perRequest / time.Duration(len(k.topic.streams))
+		if state := &k.topic.shown; !state.Exists() && state.AsOf != 0 {
+			cost += s.perRequest / time.Duration(k.topic.audience.size)
 		}
 	}
 	return cost

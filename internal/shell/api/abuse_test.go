@@ -87,16 +87,16 @@ func TestAUserCanWatchOnlySoManyAbsentKeys(t *testing.T) {
 	first := h.listen(eve, keyRange("public/", 0, watch.MaxKeys))
 	h.listen(eve, keyRange("public/", 0, 2)) // the same keys cost nothing more
 	h.publish("public/0", 7, "")
-	h.expectQuota(l.token("eve"), "key=public/100", "absent")
-	h.listen(l.token("ann"), keyRange("public/", 200, watch.MaxKeys))
+	h.expectQuota(l.token("eve"), "key=public/1000", "absent")
+	h.listen(l.token("ann"), keyRange("public/", 2000, watch.MaxKeys))
 
 	h.publish("public/1", 1, "1")
-	h.publish("public/200", 1, "1")
-	h.listen(eve, "key=public/200&key=public/300") // keys that exist do not count
-	h.expectQuota(eve, "key=public/100", "absent")
+	h.publish("public/2000", 1, "1")
+	h.listen(eve, "key=public/2000&key=public/3000") // keys that exist do not count
+	h.expectQuota(eve, "key=public/1000", "absent")
 	must(t, first.body.Close())
 	h.awaitWatchers("public/2", 0)
-	h.listen(eve, keyRange("public/", 100, watch.MaxKeys-2))
+	h.listen(eve, keyRange("public/", 1000, watch.MaxKeys-2))
 }
 
 func TestOneTokenCannotTakeAllTheWatchedKeys(t *testing.T) {
@@ -160,7 +160,7 @@ func TestABrowserKeepsNoAnswerToAServiceToken(t *testing.T) {
 
 func TestLongRequestsThatNeverEndKeepNoWatchOut(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Read: time.Hour}})
-	long := keyRange(strings.Repeat("k", 100), 0, watch.MaxKeys)
+	long := keyRange(strings.Repeat("k", 100), 0, 64)
 	reading := func() int {
 		h.server.longHeads.mu.Lock()
 		defer h.server.longHeads.mu.Unlock()
@@ -200,10 +200,10 @@ func TestWatchingAbsentKeysUsesUpAUsersRate(t *testing.T) {
 		}
 		return stream
 	}
-	ann, eve := watchAll("ann", 100, "1"), watchAll("eve", 200, "")
-	must(t, h.listen(l.token("mallory"), keyRange("public/", 300, watch.MaxKeys)).body.Close())
+	ann, eve := watchAll("ann", 1000, "1"), watchAll("eve", 2000, "")
+	must(t, h.listen(l.token("mallory"), keyRange("public/", 3000, watch.MaxKeys)).body.Close())
 	for i := range watch.MaxKeys {
-		h.publish(object.Key(fmt.Sprint("public/", 300+i)), 1, "")
+		h.publish(object.Key(fmt.Sprint("public/", 3000+i)), 1, "")
 	}
 	for eve.next() != "end" {
 		if eve.ageMs > 10_000 {
@@ -216,7 +216,7 @@ func TestWatchingAbsentKeysUsesUpAUsersRate(t *testing.T) {
 		}
 	}
 	must(t, ann.body.Close())
-	for _, key := range []object.Key{"public/100", "public/300"} {
+	for _, key := range []object.Key{"public/1000", "public/3000"} {
 		h.awaitWatchers(key, 0)
 	}
 	h.expect(h.send("GET /v1/caller", "", l.as("ann")), 200, "")

@@ -10,7 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
-// A watch's 64 keys, or a token with many claims, may not fit in the buffer that every busy connection
+// A watch's keys, or a token with many claims, may not fit in the buffer that every busy connection
 // has. A larger buffer for all would cost megabytes. So a connection keeps a copy of a request's head
 // while that is incomplete, which an ordinary one never is. If it overflows, a second server, with
 // a large buffer, reads it again, and serves that one request.

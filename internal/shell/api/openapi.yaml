@@ -279,8 +279,16 @@ paths:
       parameters:
         - name: key
           in: query
-          required: true
-          schema: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Key"}}
+          description: Together with those in `keys`, a watch has 1 to 512.
+          schema: {type: array, minItems: 1, maxItems: 512, items: {$ref: "#/components/schemas/Key"}}
+        - name: keys
+          in: query
+          description: Groups of keys. `block/(1,2)@osaka` stands for `block/1@osaka` and `block/2@osaka`.
+          schema: {type: array, minItems: 1, maxItems: 512, items: {type: string}}
+        - name: changes
+          in: query
+          description: Lets the stream send `changes` events, which are patches to the last states, in place of whole ones. docs/watching.md has their format.
+          schema: {type: boolean}
         - name: lease
           in: query
           description: |

@@ -32,6 +32,10 @@ type stream struct {
 	first int
 	// rest is the end of an event that has been begun.
 	rest []byte
+	// changes is set if its client has asked for those.
+	changes bool
+	// staleAt is when the first of its live keys goes stale without news, as of the last time that all was told.
+	staleAt time.Duration
 
 	// leased is set if its client has asked for leases, and leaseEnds is when the latest ends. See watch.LiveFor.
 	leased    bool
@@ -48,7 +52,9 @@ type stream struct {
 	beatAt time.Duration // when it was last given a heartbeat
 	tookAt time.Duration // when the connection last took something
 	wakeAt time.Duration // when it needs a turn even without news
-	queued bool          // for a turn
+	queued bool          // for a turn. It stays set once the stream has ended
+	broken bool          // its connection has failed
+	ended  bool
 }
 
 type watched struct {
@@ -62,6 +68,8 @@ type tally struct {
 	// writes leaves out those with only a heartbeat. They come no oftener if passes are short, so quiet
 	// streams are no reason to make others wait.
 	writes uint64
+	// compared is the bytes of the values that patches were made of.
+	compared int
 }
 
 // blocked reports whether the client has yet to take what it was last sent.
@@ -85,18 +93,21 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 		if len(b) > 0 {
 			count.writes++
 		}
+		told := len(b) < writeBytes
 		if s.owesHeartbeat(len(b), now) {
 			b = s.appendHeartbeat(b, now, s.lease(now))
 		}
-		if len(b) == 0 {
+		if len(b) != 0 {
+			s.tookAt = now
+			s.wakeAt = now
+			s.conn.Socket.Credit -= eventCost
+			if _, err := s.conn.Write(b); err != nil || s.blocked() {
+				return false, err
+			}
+		}
+		if told {
 			s.wakeAt = s.nextEvent(now)
 			return false, nil
-		}
-		s.tookAt = now
-		s.wakeAt = now
-		s.conn.Socket.Credit -= eventCost
-		if _, err := s.conn.Write(b); err != nil || s.blocked() {
-			return false, err
 		}
 		sent += len(b)
 	}
@@ -143,38 +154,62 @@ func (s *stream) appendHeartbeat(b []byte, now, leaseEnds time.Duration) []byte 
 	return append(b, "\n\n"...)
 }
 
-// fill appends events, up to about writeBytes.
+// fill appends events, up to about writeBytes. If it appends less, all has been told.
 func (s *stream) fill(b []byte, now time.Duration, count *tally) []byte {
-	for idle := 0; idle < len(s.keys) && len(b) < writeBytes; {
-		if s.rest != nil {
-			b = s.resume(b)
-			continue
-		}
-		w := &s.keys[s.first]
-		s.first = (s.first + 1) % len(s.keys)
-		switch w.cursor.Next(&w.topic.shown, now) {
-		case watch.Nothing:
-			idle++
-			continue
-		case watch.Object:
-			s.rest = w.topic.event()
-		case watch.Stale:
-			b = appendNotice(b, "stale", w.topic.key)
-			count.stales++
-		case watch.Live:
-			if until := w.cursor.Lease(&w.topic.shown, s.leaseEnds); s.leased && until < s.leaseEnds { // it was granted without this key
-				b = s.appendHeartbeat(b, now, until)
+	b = s.resume(b)
+	staleAt := now + watch.StaleAfter
+	changed := -1 // the key with whose change b ends
+	for left := len(s.keys); left > 0 && len(b) < writeBytes; left-- {
+		key := s.first
+		w := &s.keys[key]
+		for len(b) < writeBytes {
+			had := w.cursor.Version()
+			event := w.cursor.Next(&w.topic.shown, now)
+			if event == watch.Nothing {
+				break
 			}
-			b = appendNotice(b, "live", w.topic.key)
+			count.events++
+			if event == watch.Object && s.changes {
+				w.topic.wanted = true
+				if s.rest = w.topic.changeFrom(had, count); len(s.rest) > 0 {
+					b, changed = s.resume(appendChange(b, changed, key)), key
+					continue
+				}
+			}
+			b, changed = s.appendEvent(b, w, event, now, count), -1
 		}
-		idle = 0
-		count.events++
+		if at, needed := w.cursor.Wake(&w.topic.shown); needed {
+			staleAt = min(staleAt, at)
+		}
+		s.first++
+		if s.first == len(s.keys) {
+			s.first, changed = 0, -1
+		}
+	}
+	if len(b) < writeBytes {
+		s.first, s.staleAt = 0, staleAt
 	}
 	return b
 }
 
+func (s *stream) appendEvent(b []byte, w *watched, event watch.Event, now time.Duration, count *tally) []byte {
+	switch event {
+	case watch.Stale:
+		count.stales++
+		return appendNotice(b, "stale", w.topic.key)
+	case watch.Live:
+		if until := w.cursor.Lease(&w.topic.shown, s.leaseEnds); s.leased && until < s.leaseEnds { // it was granted without this key
+			b = s.appendHeartbeat(b, now, until)
+		}
+		return appendNotice(b, "live", w.topic.key)
+	default:
+		s.rest = w.topic.event()
+		return s.resume(b)
+	}
+}
+
 func (s *stream) resume(b []byte) []byte {
-	n := min(len(s.rest), writeBytes-len(b))
+	n := min(len(s.rest), max(writeBytes-len(b), 0))
 	b = append(b, s.rest[:n]...)
 	s.rest = s.rest[n:]
 	if len(s.rest) == 0 {
@@ -188,10 +223,5 @@ func (s *stream) nextEvent(now time.Duration) time.Duration {
 	if renewAt := s.leaseEnds - renewBefore; s.leased && renewAt > now { // after that, only news can renew it
 		next = min(next, renewAt)
 	}
-	for i := range s.keys {
-		if at, needed := s.keys[i].cursor.Wake(&s.keys[i].topic.shown); needed {
-			next = min(next, at)
-		}
-	}
-	return next
+	return min(next, s.staleAt)
 }

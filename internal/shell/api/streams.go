@@ -41,10 +41,13 @@ type topic struct {
 	changed bool
 
 	// These are the writer's.
-	shown   watch.Copy
-	encoded []byte // the event of shown, or nil if nobody has needed it
-	streams map[*stream]struct{}
-	bytes   int // as watchedMemory counts them
+	shown    watch.Copy
+	encoded  []byte // the event of shown, or nil if nobody has needed it
+	wanted   bool   // shown has gone to a stream that takes changes
+	bases    []base // oldest first
+	audience audience
+	bytes    int  // as watchedMemory counts them
+	untold   bool // its audience has not been queued since it changed
 }
 
 func (t *topic) event() []byte {
@@ -70,6 +73,7 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 	s := &stream{conn: x.conn, owner: x.Credential().Caller(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
 	s.perRequest = x.PerRequest()
 	s.leased, s.leaseEnds = x.Query("lease") == "true", now+watch.LiveFor
+	s.changes = x.Query("changes") == "true"
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if p := ss.quotas.check(s.owner, x.Identity != nil, keys, ss.topics); p != nil {
@@ -81,11 +85,14 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 	}
 	s.seat = ss.seats.Add(s, s.owner, admit.Streaming, 1)
 	for i, key := range keys {
-		if ss.topics[key] == nil {
-			ss.topics[key] = &topic{key: key, streams: map[*stream]struct{}{}}
+		t := ss.topics[key]
+		if t == nil {
+			t = &topic{key: key}
+			ss.topics[key] = t
 		}
-		ss.topics[key].users++
-		s.keys[i] = watched{ss.topics[key], watch.NewCursor(now)}
+		t.users++
+		keys[i] = t.key // valid keeps these, and a crowd should share them
+		s.keys[i] = watched{t, watch.NewCursor(now)}
 	}
 	ss.quotas.add(s)
 	return s, nil

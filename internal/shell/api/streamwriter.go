@@ -20,21 +20,27 @@ const (
 	// Above busyLoad a pass is given twice as long. Such a proxy is most likely the holder of a sale,
 	// whose time is precious, and whose own watchers have no distance to wait for.
 	busyLoad = 0.5
+	// A crowd's pass is given crowdTime for each write and changeTime for each event, and crowdedPass at most.
+	// That is about twice what it takes, and changes that are sent together take fewer bytes.
+	crowdTime, changeTime = 24 * time.Microsecond, time.Microsecond
+	crowdedPass           = 300 * time.Millisecond
 	// turnCost is that of looking at one key of a stream, and eventCost what a write takes beyond
 	// admit.SyscallCost. debtLimit is how much work is paid for at once.
-	turnCost  = 50 * time.Nanosecond
+	turnCost  = 20 * time.Nanosecond
 	eventCost = 6 * time.Microsecond
 	debtLimit = admit.Burst / 4
+	// compareCost is that of a byte of the values that a patch is made of.
+	compareCost = 3 * time.Nanosecond
 )
 
-// PassLength is the least time from the start of a pass that made some writes to the start of
+// PassLength is the least time from the start of a pass that made some writes of some events to the start of
 // the next, in a process that has lately used so many processors.
-func PassLength(writes int, load float64) time.Duration {
+func PassLength(writes, events int, load float64) time.Duration {
 	length := min(time.Duration(writes)*passTime, longestPass)
 	if load > busyLoad {
-		return 2 * length
+		length *= 2
 	}
-	return length
+	return max(length, min(time.Duration(writes)*crowdTime+time.Duration(events)*changeTime, crowdedPass))
 }
 
 // streamWriter is the state of the goroutine that writes to the streams.
@@ -42,6 +48,8 @@ type streamWriter struct {
 	*streams
 	all        map[*stream]struct{}
 	due        []*stream // for the next pass
+	untold     []*topic
+	history    history
 	memory     watchedMemory
 	reviewedAt time.Duration
 	// crowded is set while the events that blocked streams have begun exceed Limits.AnswerBytes.
@@ -71,13 +79,14 @@ func (w *streamWriter) run() {
 	for w.stay() {
 		began := monotonic.Mono()
 		w.takeNews()
+		w.fanOut()
 		w.freeMemory()
 		if began-w.reviewedAt >= reviewEvery {
 			w.review(began)
 		}
-		writes := w.pass()
-		time.Sleep(began + PassLength(int(writes), w.load.read(began)) - monotonic.Mono())
-		if len(w.due) == 0 {
+		sent := w.pass()
+		time.Sleep(began + PassLength(int(sent.writes), int(sent.events), w.load.read(began)) - monotonic.Mono())
+		if len(w.due)+len(w.untold) == 0 {
 			timer.Reset(w.reviewedAt + reviewEvery - monotonic.Mono())
 			select {
 			case <-w.wake:
@@ -96,33 +105,46 @@ func (w *streamWriter) stay() bool {
 }
 
 func (w *streamWriter) takeNews() {
+	now := monotonic.Mono()
 	w.mu.Lock()
 	changed, arrivals := w.changed, w.arrivals
 	w.changed, w.arrivals = nil, nil
 	for _, t := range changed {
-		if t.latest.Version != t.shown.Version {
-			t.encoded = nil
-		}
-		t.shown = t.latest
+		w.history.advance(t, now)
 		t.changed = false
 	}
 	w.mu.Unlock()
 	for _, s := range arrivals {
 		w.all[s] = struct{}{}
 		for _, k := range s.keys {
-			k.topic.streams[s] = struct{}{}
+			k.topic.audience.add(s)
 			w.memory.measure(k.topic)
 		}
 		w.enqueue(s)
 	}
 	for _, t := range changed {
 		w.memory.measure(t)
-		for s := range t.streams {
-			if !s.blocked() { // a review will try those
+		if !t.untold {
+			t.untold = true
+			w.untold = append(w.untold, t)
+		}
+	}
+}
+
+// fanOut queues the streams of the topics that have changed. That may be all of them many times over, so it runs once a pass.
+func (w *streamWriter) fanOut() {
+	for _, t := range w.untold {
+		t.untold = false
+		if len(w.due) == len(w.all) {
+			continue
+		}
+		for _, s := range t.audience.streams {
+			if !s.queued && !s.blocked() { // a review will try those
 				w.enqueue(s)
 			}
 		}
 	}
+	w.untold = nil
 }
 
 func (w *streamWriter) enqueue(s *stream) {
@@ -135,6 +157,7 @@ func (w *streamWriter) enqueue(s *stream) {
 // review finds the streams whose time has come.
 func (w *streamWriter) review(now time.Duration) {
 	w.reviewedAt = now
+	w.history.trim(now)
 	kept := 0
 	begun := map[*byte]bool{} // events, by their last bytes
 	for s := range w.all {
@@ -149,11 +172,10 @@ func (w *streamWriter) review(now time.Duration) {
 	w.crowded = kept > w.server.config.Limits.AnswerBytes
 }
 
-// pass gives a turn to each stream that is due, and returns how many writes that took.
-func (w *streamWriter) pass() (writes uint64) {
+// pass gives a turn to each stream that is due, and returns what was sent.
+func (w *streamWriter) pass() (count tally) {
 	due := w.due
 	w.due = nil
-	var count tally
 	wall, epoch := w.server.clock.Now(), w.server.backend.Atlas().Epoch()
 	began := monotonic.Mono()
 	now := began
@@ -169,7 +191,7 @@ func (w *streamWriter) pass() (writes uint64) {
 	}
 	w.events.Add(count.events)
 	w.stales.Add(count.stales)
-	return count.writes
+	return count
 }
 
 func (w *streamWriter) turn(s *stream, now time.Duration, wall object.Millis, count *tally) {
@@ -177,21 +199,31 @@ func (w *streamWriter) turn(s *stream, now time.Duration, wall object.Millis, co
 		w.drop(s)
 		return
 	}
-	socket := &s.conn.Socket
-	socket.Credit = 0
-	more, err := s.send(now, w.scratch[:], count)
-	w.debt += turnCost*time.Duration(len(s.keys)) - socket.Credit
+	more := !s.broken && w.write(s, now, count)
 	switch {
-	case errors.Is(err, syscall.ETIMEDOUT), err == nil && s.blocked() && now-s.tookAt > w.patience(s):
-		w.dropped.Add(1)
-		w.drop(s)
-	case err != nil:
+	case s.broken && s.unjudged(now):
+		s.queued, s.wakeAt = false, now
+	case s.broken:
 		w.drop(s)
 	case more:
 		w.due = append(w.due, s)
 	default:
 		s.queued = false
 	}
+}
+
+// write sends a stream what is due, and reports whether there is more.
+func (w *streamWriter) write(s *stream, now time.Duration, count *tally) bool {
+	socket := &s.conn.Socket
+	socket.Credit, count.compared = 0, 0
+	more, err := s.send(now, w.scratch[:], count)
+	w.debt += turnCost*time.Duration(len(s.keys)) + compareCost*time.Duration(count.compared) - socket.Credit
+	s.broken = err != nil
+	if errors.Is(err, syscall.ETIMEDOUT) || err == nil && s.blocked() && now-s.tookAt > w.patience(s) {
+		w.dropped.Add(1)
+		s.broken = true
+	}
+	return more
 }
 
 // patience is how long a stream may take nothing.
@@ -203,12 +235,14 @@ func (w *streamWriter) patience(s *stream) time.Duration {
 }
 
 func (w *streamWriter) drop(s *stream) {
-	w.payForLingering(s, monotonic.Mono())
+	w.payForLingering(s)
+	s.ended, s.queued = true, true
 	delete(w.all, s)
 	w.memory.costs.Remove(&s.cost)
 	for _, k := range s.keys {
-		delete(k.topic.streams, s)
+		k.topic.audience.lose()
 		w.memory.measure(k.topic)
 	}
 	w.end(s)
+	s.conn, s.keys, s.valid, s.rest = nil, nil, nil, nil // audiences may keep it for a while
 }

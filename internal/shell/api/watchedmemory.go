@@ -29,7 +29,7 @@ type watchedMemory struct {
 func (m *watchedMemory) measure(t *topic) {
 	m.bytes -= t.bytes
 	t.bytes = 0
-	if len(t.streams) > 0 {
+	if t.audience.size > 0 {
 		t.bytes = max(len(t.shown.Value), leastWatchedBytes)
 	}
 	m.bytes += t.bytes
@@ -39,7 +39,7 @@ func (m *watchedMemory) measure(t *topic) {
 func (m *watchedMemory) charge(s *stream) {
 	bytes := 0
 	for _, k := range s.keys {
-		bytes += k.topic.bytes / len(k.topic.streams)
+		bytes += k.topic.bytes / k.topic.audience.size
 	}
 	if units := max(bytes/leastWatchedBytes, 1); units != s.cost.Amount {
 		m.costs.Remove(&s.cost)
@@ -60,8 +60,5 @@ func (w *streamWriter) freeMemory() {
 		w.evicted.Add(1)
 		w.drop(costs.First(&costs.All, admit.Anything))
 	}
-	w.due = slices.DeleteFunc(w.due, func(s *stream) bool {
-		_, open := w.all[s]
-		return !open
-	})
+	w.due = slices.DeleteFunc(w.due, func(s *stream) bool { return s.ended })
 }

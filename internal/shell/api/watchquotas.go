@@ -16,14 +16,29 @@ const (
 	absentKeysPerUser = watch.MaxKeys
 )
 
-// watchQuotas has the keys that each caller watches, and in how many streams. streams.mu guards it.
+// watchQuotas has the keys that each caller watches. streams.mu guards it.
 //
-// Invariant: no count is 0, and no caller's map is empty.
-type watchQuotas map[admit.Caller]map[*topic]int
+// Invariant: each caller has a stream.
+type watchQuotas map[admit.Caller]ownKeys
+
+// ownKeys is a caller's only stream, which is all that most have, or else in how many she watches each key.
+type ownKeys struct {
+	only   *stream
+	counts map[*topic]int // none is 0
+}
+
+// counts is nil for a caller without a stream.
+func (q watchQuotas) counts(o admit.Caller) map[*topic]int {
+	if only := q[o].only; only != nil {
+		q[o] = ownKeys{counts: map[*topic]int{}}
+		q.add(only)
+	}
+	return q[o].counts
+}
 
 // check tells why a caller may not watch some more keys. Topics are those that anybody watches.
 func (q watchQuotas) check(o admit.Caller, isUser bool, keys []object.Key, topics map[object.Key]*topic) *problem.Problem {
-	own := q[o]
+	own := q.counts(o)
 	added, absent := 0, 0
 	for _, key := range keys {
 		if t := topics[key]; own[t] == 0 {
@@ -52,16 +67,22 @@ func countAbsent(topics map[*topic]int) (count int) {
 }
 
 func (q watchQuotas) add(s *stream) {
-	if q[s.owner] == nil {
-		q[s.owner] = map[*topic]int{}
+	own := q.counts(s.owner)
+	if own == nil {
+		q[s.owner] = ownKeys{only: s}
+		return
 	}
 	for _, w := range s.keys {
-		q[s.owner][w.topic]++
+		own[w.topic]++
 	}
 }
 
 func (q watchQuotas) remove(s *stream) {
-	own := q[s.owner]
+	own := q[s.owner].counts
+	if own == nil {
+		delete(q, s.owner)
+		return
+	}
 	for _, w := range s.keys {
 		own[w.topic]--
 		if own[w.topic] == 0 {
