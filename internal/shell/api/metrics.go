@@ -131,7 +131,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter("fletch_follow_up_delivery_errors_total", stats.FollowUpsDone.Undelivered, "Tries at a message that its endpoint did not take.")
 	counter(MetricElections, stats.Elections, "Elections won, other than a group's first and planned handovers.")
 	counter(MetricHandovers, stats.Handovers, "Planned handovers received.")
-	counter("fletch_evicted_connections_total", conns.Evicted.Load(), "Connections closed to make room.")
+	counter("fletch_evicted_connections_total", conns.Evicted(), "Connections closed to make room.")
 	counter("fletch_refused_connections_total", conns.TurnedAway.Load(), "Connections turned away for want of room.")
 	counter("fletch_throttled_total", c.server.shares.Delays(), "Times that a connection waited its turn for work other than an ordinary operation.")
 	counter("fletch_watch_events_total", c.server.streams.events.Load(), "Events sent to watchers.")

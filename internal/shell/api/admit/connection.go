@@ -4,7 +4,6 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 )
@@ -19,9 +18,9 @@ type Connection struct {
 	// Dismissed is set if its latest token has been revoked. It then ends once it has no request under way.
 	Dismissed atomic.Bool
 
-	state  atomic.Int32
-	opened time.Time
-	place  place
+	state atomic.Int32
+	visit *visit // nil unless it is in the lobby
+	place place
 	// answering is set while it may have a share of the room for answers.
 	answering bool
 	unsent    unsent
@@ -37,7 +36,7 @@ const (
 
 // Open prepares the zero value for a stranger's socket, whose work is paid for from some shares.
 func (c *Connection) Open(raw net.Conn, from netip.Prefix, shares Shares) {
-	c.Address, c.opened = from, time.Now()
+	c.Address = from
 	c.Socket.Conn = raw
 	c.Socket.Account = Account{throttle: shares.Arrivals, later: shares.Other, closed: make(chan struct{}), caller: Caller{Address: from}, timed: true}
 }

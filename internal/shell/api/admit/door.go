@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
-	"github.com/halden-market/fletch/internal/core/object"
 	systemclock "github.com/halden-market/fletch/internal/shell/clock"
 )
 
@@ -32,10 +31,6 @@ type Door struct {
 
 // NewDoor takes a function that returns once the core has taken all the input that it has now.
 func NewDoor(awaitRound func()) *Door { return &Door{awaitRound: awaitRound} }
-
-// handshakeClaim is that of every new connection. The throttle goes by estimates, and on a small machine that is full
-// would let handshakes take all the time. Each wait that they caused would bring more of them.
-var handshakeClaim = admission.Claim{Priority: object.Normal, Patient: true, Cost: admission.WriteCost}
 
 // Pass returns when it is a request's turn, or that has not come in time.
 func (d *Door) Pass(claim admission.Claim, timeout time.Duration) (v Verdict, waited time.Duration) {

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"crypto/tls"
 	"slices"
 	"sync"
 	"testing"
@@ -112,13 +111,11 @@ func TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrHalfItsTimeIsUp(t *testing.T)
 		want    bool
 	}{{2 * DoorPatience, true}, {DefaultTimeout * 3 / 4, false}} {
 		onDoorstep(t, func(t *testing.T, l *doorstep) {
-			config, ended := &tls.Config{}, make(chan error, 2*PerPoll)
-			PayForHandshakes(config, &l.door, DefaultTimeout)
-			l.arrive(flood, object.Normal, PerPoll)
+			lobby, ended := newLobby(1000), make(chan error, 2*PerPoll)
+			l.arrive(flood, object.Normal, 2*PerPoll)
 			for range cap(ended) {
 				go func() {
-					_, err := config.GetConfigForClient(&tls.ClientHelloInfo{Conn: &Socket{Account: Account{Credit: HandshakeCost}}})
-					ended <- err
+					ended <- lobby.Enter(&Connection{Socket: Socket{Account: Account{Credit: HandshakeCost}}}, &l.door)
 				}()
 			}
 			if synctest.Wait(); len(ended) > 0 {

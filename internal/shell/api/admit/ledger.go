@@ -3,7 +3,8 @@ package admit
 import (
 	"cmp"
 	"container/list"
-	"slices"
+
+	"github.com/tidwall/btree"
 )
 
 // Ledger records who has how much of something that can fill up, and so who gives way: of the group
@@ -25,8 +26,8 @@ type Share struct {
 	changedAt uint64 // by the ledger's count of changes
 	whole     *Share // of which it is a part
 	byName    map[Caller]*Share
-	ranked    []*Share
-	entries   [classes]list.List // oldest first
+	ranked    *btree.BTreeG[*Share] // nil for an owner
+	entries   [classes]list.List    // oldest first
 }
 
 // Entry is one thing in a ledger. The zero value is in none.
@@ -63,6 +64,7 @@ func (e *Entry) move(to Class) {
 func (s *Share) part(name Caller) *Share {
 	if s.byName == nil {
 		s.byName = map[Caller]*Share{}
+		s.ranked = btree.NewBTreeGOptions(givesWayBefore, btree.Options{NoLocks: true})
 	}
 	if s.byName[name] == nil {
 		s.byName[name] = &Share{name: name, whole: s}
@@ -75,24 +77,19 @@ func (l *Ledger[T]) change(s *Share, by int) {
 	l.All.amount += by
 	for ; s != &l.All; s = s.whole {
 		whole := s.whole
-		if at, found := whole.rank(s); found {
-			whole.ranked = slices.Delete(whole.ranked, at, at+1)
-		}
+		whole.ranked.Delete(s)
 		s.amount += by
 		s.changedAt = l.changes
 		if s.amount == 0 {
 			delete(whole.byName, s.name)
 			continue
 		}
-		at, _ := whole.rank(s)
-		whole.ranked = slices.Insert(whole.ranked, at, s)
+		whole.ranked.Set(s)
 	}
 }
 
-func (s *Share) rank(part *Share) (at int, found bool) {
-	return slices.BinarySearchFunc(s.ranked, part, func(a, b *Share) int {
-		return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.changedAt, b.changedAt))
-	})
+func givesWayBefore(a, b *Share) bool {
+	return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.changedAt, b.changedAt)) < 0
 }
 
 func (l *Ledger[T]) Total() int { return l.All.amount }
@@ -120,9 +117,11 @@ func (l *Ledger[T]) First(s *Share, may func(T) bool) (found T) {
 func Anything[T any](T) bool { return true }
 
 func (l *Ledger[T]) walk(s *Share, yield func(T) bool) (more bool) {
-	for _, part := range s.ranked {
-		if !l.walk(part, yield) {
-			return false
+	if s.ranked != nil {
+		for part := range s.ranked.Scan {
+			if !l.walk(part, yield) {
+				return false
+			}
 		}
 	}
 	for c := range s.entries {
@@ -140,10 +139,11 @@ func (l *Ledger[T]) walk(s *Share, yield func(T) bool) (more bool) {
 func (l *Ledger[T]) RicherThan(o Caller) *Share {
 	whole := &l.All
 	for _, name := range []Caller{{Group: o.Group}, o} {
-		if whole == nil || len(whole.ranked) == 0 {
+		if whole == nil || len(whole.byName) == 0 {
 			break
 		}
-		richest, own := whole.ranked[0], whole.byName[name]
+		richest, _ := whole.ranked.Min()
+		own := whole.byName[name]
 		if richest.amount > own.size()+1 {
 			return richest
 		}

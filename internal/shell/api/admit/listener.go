@@ -59,10 +59,7 @@ func (l peerPort) Accept() (net.Conn, error) {
 	return c, nil
 }
 
-type peerSocket struct {
-	Socket
-	closing sync.Once
-}
+type peerSocket struct{ Socket }
 
 func (c *peerSocket) Unmetered() net.Conn { return c.Conn }
 
@@ -71,9 +68,4 @@ func (c *peerSocket) SyscallConn() (syscall.RawConn, error) {
 		return system.SyscallConn()
 	}
 	return nil, errors.ErrUnsupported
-}
-
-func (c *peerSocket) Close() error {
-	c.closing.Do(func() { close(c.closed) })
-	return c.Conn.Close()
 }

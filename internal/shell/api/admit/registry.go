@@ -5,9 +5,6 @@ import (
 	"container/list"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/halden-market/fletch/internal/shell/source"
 )
 
 const (
@@ -17,8 +14,6 @@ const (
 	// ordinaryShare is what two pages of a shop need: each a connection for its calls, and one for its watch.
 	// To have no more is no sign of greed.
 	ordinaryShare = 4
-	// introduction is time enough for a handshake and a first request, even among very many.
-	introduction = 2 * time.Second
 )
 
 // Registry holds the open connections within their limit. When it is full, a new connection
@@ -32,25 +27,22 @@ const (
 // Invariant: an open connection is in the queue of its class, and in the ledger for that class.
 type Registry struct {
 	Limit int
-	// strangers bounds the anonymous connections, unless it is 0. They can make TLS hold far more than others need.
-	strangers int
-	Closing   atomic.Bool
-	// Evicted and TurnedAway count the connections closed for want of room.
-	Evicted, TurnedAway atomic.Uint64
+	// Lobby is where a connection waits before it may begin TLS.
+	Lobby   *Lobby
+	Closing atomic.Bool
+	// TurnedAway counts the new connections that were closed for want of room.
+	TurnedAway atomic.Uint64
+	evicted    atomic.Uint64
 
 	mu        sync.Mutex
 	queues    [classes]list.List  // oldest first
 	addresses Ledger[*Connection] // of the class anonymous
 	callers   Ledger[*Connection] // of the others
-	// suspects are the addresses whose latest connection ended without a token, while strangers were many.
-	// Their connections look like anybody's until they end, so only this tells a flood from a rush.
-	suspects  source.Set
-	suspected list.List // the anonymous connections that came from suspects, oldest first
 }
 
-// NewRegistry takes the most connections, and how many of them may have shown no token, or 0 if all may.
+// NewRegistry takes the most connections, and how many of them may use TLS without having shown a token.
 func NewRegistry(limit, strangers int) *Registry {
-	return &Registry{Limit: limit, strangers: strangers}
+	return &Registry{Limit: limit, Lobby: newLobby(strangers)}
 }
 
 // Class ranks an owner's connections by how readily they are given up.
@@ -67,8 +59,7 @@ const (
 // place is where a connection is in the registry, whose lock guards it.
 type place struct {
 	Entry
-	queued    *list.Element // nil once it is out
-	suspected *list.Element // nil unless it is in registry.suspected
+	queued *list.Element // nil once it is out
 	// shown is the latest token. Only the connection's own goroutine changes it, and so may read it without the lock.
 	shown Credential
 }
@@ -79,23 +70,16 @@ func (r *Registry) Admit(c *Connection) bool {
 	if r.Closing.Load() {
 		return false
 	}
-	if crowded := r.strangers > 0 && r.addresses.Total() >= r.strangers; crowded || r.size() >= r.Limit {
+	if r.size() >= r.Limit {
 		victim := r.victim()
-		if crowded {
-			victim = r.strangerToReplace(c)
-		}
 		if victim == nil {
 			r.TurnedAway.Add(1)
-			r.suspect(c)
 			return false
 		}
 		r.drop(victim)
-		r.Evicted.Add(1)
+		r.evicted.Add(1)
 	}
 	r.enter(c, Caller{Address: c.Address}, Anonymous)
-	if r.suspects.Has(c.Address) {
-		c.place.suspected = r.suspected.PushBack(c)
-	}
 	return true
 }
 
@@ -104,21 +88,6 @@ func (r *Registry) victim() *Connection {
 		return r.victimIn(&r.addresses, Anonymous)
 	}
 	return cmp.Or(r.victimIn(&r.callers, Asleep), r.victimIn(&r.addresses, Anonymous))
-}
-
-// strangerToReplace spares one that is new, unless its address has more than its share. In a rush of honest
-// clients each would otherwise be closed for the next, and none would get to show a token.
-// But a suspect's gives way to anybody else's, or a flood from many addresses would be spared too.
-func (r *Registry) strangerToReplace(newcomer *Connection) *Connection {
-	if oldest := r.oldestSuspected(); oldest != nil && !r.suspects.Has(newcomer.Address) {
-		return oldest
-	}
-	c := r.victimIn(&r.addresses, Anonymous)
-	own := r.addresses.shareOf(Caller{Address: newcomer.Address}).size()
-	if c == nil || newcomer.opened.Sub(c.opened) < introduction && c.place.share.amount <= own+ordinaryShare {
-		return nil
-	}
-	return c
 }
 
 // victimIn chooses from a ledger, whose connections of some class are waiting.
@@ -145,7 +114,6 @@ func (r *Registry) enter(c *Connection, o Caller, as Class) {
 func (r *Registry) leave(c *Connection) {
 	r.queues[c.place.class].Remove(c.place.queued)
 	c.place.queued = nil
-	r.unlistSuspected(c)
 	r.ledgerOf(c.place.class).Remove(&c.place.Entry)
 }
 
@@ -158,7 +126,7 @@ func (r *Registry) Claim(c *Connection, by Credential) bool {
 		return true
 	}
 	if c.place.class == Anonymous {
-		r.suspects.Remove(c.Address)
+		r.Lobby.graduate(c)
 	}
 	o, limit := by.Caller(), by.Token.Connections
 	if r.callers.shareOf(o) != c.place.share {
@@ -233,39 +201,15 @@ func (r *Registry) drop(c *Connection) {
 		return
 	}
 	if c.place.class == Anonymous {
-		r.suspect(c)
+		r.Lobby.abandon(c)
 	}
 	r.leave(c)
 	c.state.Store(condemned)
-	close(c.Socket.closed)
 	_ = c.Socket.Close()
 }
 
-// suspect notes a connection that ends without a token, except in quiet times, when a health check harms nobody.
-func (r *Registry) suspect(c *Connection) {
-	if r.strangers != 0 && r.addresses.Total() > r.strangers/2 {
-		r.suspects.Add(c.Address)
-	}
-}
-
-// oldestSuspected passes over those whose address has shown a token since they came.
-func (r *Registry) oldestSuspected() *Connection {
-	for r.suspected.Len() > 0 {
-		c := r.suspected.Front().Value.(*Connection)
-		if r.suspects.Has(c.Address) {
-			return c
-		}
-		r.unlistSuspected(c)
-	}
-	return nil
-}
-
-func (r *Registry) unlistSuspected(c *Connection) {
-	if c.place.suspected != nil {
-		r.suspected.Remove(c.place.suspected)
-		c.place.suspected = nil
-	}
-}
+// Evicted counts the connections that were closed for others.
+func (r *Registry) Evicted() uint64 { return r.evicted.Load() + r.Lobby.evicted.Load() }
 
 func (r *Registry) Count() int {
 	r.mu.Lock()

@@ -6,119 +6,21 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
-func TestStrangersHaveFewConnectionsAndShutNoOtherAddressOut(t *testing.T) {
-	r, now := &Registry{Limit: 1000, strangers: 10}, time.Now()
-	admit := func(address string) bool {
-		ours, _ := net.Pipe()
-		c := &Connection{Socket: Socket{Conn: ours}, Address: netip.MustParsePrefix(address), opened: now}
-		c.Socket.closed = make(chan struct{})
-		return r.Admit(c)
-	}
-	const crowd, other = "10.0.0.1/32", "10.0.0.2/32"
-	for i := range 20 {
-		if admit(crowd) != (i < r.strangers) {
-			t.Fatalf("connection %d of a rush: the first ten should be left to finish, and no more let in", i)
-		}
-	}
-	if !admit(other) {
-		t.Error("another address is shut out")
-	}
-	now = now.Add(introduction)
-	if !admit(crowd) {
-		t.Error("connections that have had their time keep their places")
-	}
-	if r.Count() != r.strangers {
-		t.Errorf("%d connections are open", r.Count())
-	}
-}
-
-// knock is nil if the connection is turned away.
-func knock(r *Registry, address int, now time.Time) *Connection {
-	ours, _ := net.Pipe()
-	ip := netip.AddrFrom4([4]byte{10, byte(address >> 16), byte(address >> 8), byte(address)})
-	c := &Connection{Socket: Socket{Conn: ours}, Address: netip.PrefixFrom(ip, 32), opened: now}
-	c.Socket.closed = make(chan struct{})
-	if !r.Admit(c) {
-		return nil
-	}
-	return c
-}
-
-// shutOutByFlood makes 2,000 connections a second that show no token, each from the address that is given for its number.
-// After 3 s, 50 clients come from other addresses, and need half a second to show theirs. It returns how many could not.
-func shutOutByFlood(t *testing.T, address func(int) int) (lost int) {
-	const perSecond, firstHonest = 2000, 1 << 20
-	r, now := &Registry{Limit: 4096, strangers: 512}, time.Now()
-	var honest *Connection
-	for i := range 28*perSecond + 1 {
-		now = now.Add(time.Second / perSecond)
-		knock(r, address(i), now)
-		if i >= 3*perSecond && i%(perSecond/2) == 0 {
-			if honest != nil && honest.place.queued != nil {
-				r.Claim(honest, Credential{Token: &atlas.Token{Name: "shop"}})
-			} else if i > 3*perSecond {
-				lost++
-			}
-			honest = knock(r, firstHonest+i, now)
-		}
-		if r.addresses.Total() > r.strangers {
-			t.Fatalf("%d strangers have connections", r.addresses.Total())
-		}
-	}
-	return lost
-}
-
-func TestAFloodFromManyAddressesShutsNoNewcomerOut(t *testing.T) {
-	for _, addresses := range []int{1, 128, 250, 1000, 2000} {
-		if lost := shutOutByFlood(t, func(i int) int { return i % addresses }); lost > 0 {
-			t.Errorf("a flood from %d addresses shut out %d of 50 clients", addresses, lost)
-		}
-	}
-}
-
-func TestAFloodFromEverNewAddressesShutsNoNewcomerOut(t *testing.T) {
-	if knownbug.Fails(t, 191, `shut out \d+ of 50`) {
-		return
-	}
-	if lost := shutOutByFlood(t, func(i int) int { return i }); lost > 0 {
-		t.Errorf("the flood shut out %d of 50 clients", lost)
-	}
-}
-
-func TestAnAddressIsSuspectFromAWastedConnectionUntilItShowsAToken(t *testing.T) {
-	r, now := &Registry{Limit: 1000, strangers: 4}, time.Now()
-	c := knock(r, 1, now)
-	if r.Close(c); r.suspects.Has(c.Address) {
-		t.Error("it is suspect though there was plenty of room")
-	}
-	knock(r, 2, now)
-	knock(r, 3, now)
-	if r.Close(knock(r, 1, now)); !r.suspects.Has(c.Address) {
-		t.Error("it is not suspect")
-	}
-	knock(r, 1, now)
-	if r.Claim(knock(r, 1, now), Credential{Token: &atlas.Token{Name: "shop"}}); r.suspects.Has(c.Address) || r.oldestSuspected() != nil {
-		t.Error("it is still suspect")
-	}
-}
-
-// lobby is a registry with no server, so that nothing happens but what a test does.
-type lobby struct {
+// hall is a registry with no server, so that nothing happens but what a test does.
+type hall struct {
 	t *testing.T
-	Registry
+	*Registry
 }
 
-func newLobby(t *testing.T, limit int) *lobby { return &lobby{t, Registry{Limit: limit}} }
+func newHall(t *testing.T, limit int) *hall { return &hall{t, NewRegistry(limit, limit)} }
 
 // stranger connects from a numbered address.
-func (l *lobby) stranger(address int) *Connection {
+func (l *hall) stranger(address int) *Connection {
 	l.t.Helper()
 	ours, _ := net.Pipe()
 	c := &Connection{Socket: Socket{Conn: ours, Account: Account{closed: make(chan struct{})}}}
@@ -129,13 +31,13 @@ func (l *lobby) stranger(address int) *Connection {
 	return c
 }
 
-func (l *lobby) service(name string) *Connection {
+func (l *hall) service(name string) *Connection {
 	c := l.stranger(0)
 	l.Claim(c, Credential{Token: &atlas.Token{Name: name}})
 	return c
 }
 
-func (l *lobby) user(name string, as Class) *Connection {
+func (l *hall) user(name string, as Class) *Connection {
 	c := l.stranger(0)
 	l.Claim(c, Credential{&atlas.Token{Name: name}, new(users.Identity)})
 	l.Move(c, as)
@@ -143,13 +45,13 @@ func (l *lobby) user(name string, as Class) *Connection {
 }
 
 // crowd opens some connections for each of some accounts.
-func (l *lobby) crowd(accounts, each int) {
+func (l *hall) crowd(accounts, each int) {
 	for i := range accounts * each {
 		l.user(fmt.Sprint("bot", i%accounts), Awake)
 	}
 }
 
-func (l *lobby) expectOpen(what string, conns ...*Connection) {
+func (l *hall) expectOpen(what string, conns ...*Connection) {
 	l.t.Helper()
 	if slices.ContainsFunc(conns, func(c *Connection) bool { return c.state.Load() == condemned }) {
 		l.t.Errorf("%s lost a connection", what)
@@ -157,7 +59,7 @@ func (l *lobby) expectOpen(what string, conns ...*Connection) {
 }
 
 func TestACrowdsConnectionsGiveWayToThoseWhoHaveFewer(t *testing.T) {
-	l := newLobby(t, 400)
+	l := newHall(t, 400)
 	regular := []*Connection{l.user("ann", Asleep), l.user("ann", Streaming)}
 	var backend []*Connection
 	for range 100 { // more than any one account has
@@ -174,7 +76,7 @@ func TestACrowdsConnectionsGiveWayToThoseWhoHaveFewer(t *testing.T) {
 }
 
 func TestAnOperatorGetsInWhenEveryAccountHasOneConnection(t *testing.T) {
-	l := newLobby(t, 100)
+	l := newHall(t, 100)
 	l.crowd(200, 1)
 	operator := []*Connection{l.service("admin"), l.service("admin"), l.service("admin")}
 	l.crowd(200, 1)
@@ -182,7 +84,7 @@ func TestAnOperatorGetsInWhenEveryAccountHasOneConnection(t *testing.T) {
 }
 
 func TestAmongOrdinaryShoppersTheLongestParkedConnectionGoes(t *testing.T) {
-	l := newLobby(t, 5)
+	l := newHall(t, 5)
 	gone := l.user("gone", Asleep)
 	others := []*Connection{l.user("ann", Asleep), l.user("ann", Awake), l.user("ann", Streaming), l.user("bob", Asleep)}
 	l.user("eve", Awake)
@@ -193,7 +95,7 @@ func TestAmongOrdinaryShoppersTheLongestParkedConnectionGoes(t *testing.T) {
 }
 
 func TestConnectionsWithoutATokenGiveWayByAddress(t *testing.T) {
-	l := newLobby(t, 80)
+	l := newHall(t, 80)
 	var shoppers []*Connection
 	for i := range 30 {
 		shoppers = append(shoppers, l.user(fmt.Sprint(i), Asleep), l.user(fmt.Sprint(i), Streaming))

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/shell/rawio"
@@ -13,8 +14,9 @@ import (
 type Socket struct {
 	net.Conn
 	Account
-	first [1]byte
-	held  bool
+	closing atomic.Bool
+	first   [1]byte
+	held    bool
 	// Swallowed counts the bytes that were read since TLS last gave any out, or ended its handshake.
 	Swallowed int
 	Secured   bool // TLS reads it
@@ -70,22 +72,20 @@ func (s *Socket) Write(p []byte) (int, error) {
 	return s.Conn.Write(p)
 }
 
-// PayForHandshakes makes a handshake wait for the throttle and the door just before its
-// cryptography. If it paid sooner, a client could pay for many over time and then
-// complete them all at once.
-func PayForHandshakes(config *tls.Config, d *Door, timeout time.Duration) {
+// Close also ends a wait for the throttle. Any goroutine may call it.
+func (s *Socket) Close() error {
+	if s.closed != nil && !s.closing.Swap(true) {
+		close(s.closed)
+	}
+	return s.Conn.Close()
+}
+
+// PayForHandshakes makes a handshake wait for the throttle just before its cryptography. If it paid
+// sooner, a client could pay for many over time and then complete them all at once.
+func PayForHandshakes(config *tls.Config) {
 	next := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		s := hello.Conn.(*Socket)
-		if err := s.Spend(HandshakeCost - SyscallCost); err != nil {
-			return nil, err
-		}
-		s.Rest()
-		if v, _ := d.Pass(handshakeClaim, timeout); v.Refused {
-			return nil, errors.New(DoorFull)
-		}
-		// It gave up its turn at the door, and the cryptography must not run beside that of others.
-		if err := s.Spend(SyscallCost); err != nil {
+		if err := hello.Conn.(*Socket).Spend(HandshakeCost); err != nil {
 			return nil, err
 		}
 		if next == nil {

@@ -55,7 +55,7 @@ func TestCallersShareHalfAProcessorWhateverTheirConnections(t *testing.T) {
 
 func TestAHandshakePaysJustBeforeItsCryptography(t *testing.T) {
 	server, client := selfSigned()
-	PayForHandshakes(server, &Door{closed: true}, DefaultTimeout)
+	PayForHandshakes(server)
 	for credit, want := range map[time.Duration]error{HandshakeCost / 2: net.ErrClosed, 2 * HandshakeCost: nil} {
 		near, far := net.Pipe()
 		go func() { _ = tls.Client(far, client).Handshake(); _ = far.Close() }()

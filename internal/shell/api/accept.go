@@ -1,0 +1,76 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/halden-market/fletch/internal/shell/api/admit"
+	"github.com/halden-market/fletch/internal/shell/rawio"
+	"github.com/halden-market/fletch/internal/shell/source"
+)
+
+func (s *Server) accept(raw net.Conn) {
+	c := new(conn)
+	c.Open(rawio.AnsweringConn(raw), source.Of(raw), s.shares)
+	c.Conn = &c.Socket
+	if !s.conns.Admit(&c.Connection) {
+		_ = raw.Close()
+		return
+	}
+	go func() {
+		if s.handshake(c) != nil {
+			c.Socket.Rest()
+			s.conns.Close(&c.Connection)
+			return
+		}
+		s.attend(c)
+	}()
+}
+
+func (s *Server) handshake(c *conn) error {
+	if s.config.TLS == nil {
+		return nil
+	}
+	_ = c.SetReadDeadline(time.Now().Add(s.config.Limits.Read))
+	if err := c.Socket.Await(); err != nil {
+		return err
+	}
+	if err := s.conns.Lobby.Enter(&c.Connection, s.door); err != nil {
+		if errors.Is(err, admit.ErrNoRoom) {
+			s.conns.TurnedAway.Add(1)
+		}
+		return err
+	}
+	secure := tls.Server(&c.Socket, s.config.TLS)
+	c.Conn, c.Socket.Secured = secure, true
+	_ = secure.SetDeadline(time.Now().Add(s.config.Limits.Read))
+	err := secure.Handshake()
+	c.Socket.Swallowed = 0
+	return err
+}
+
+func (s *Server) park(c *conn) {
+	timeout := s.config.Limits.Read
+	if c.token != "" {
+		timeout = s.config.Limits.Idle
+		s.conns.Move(&c.Connection, admit.Asleep)
+	}
+	deadline := time.Now().Add(timeout)
+	if c.stalledAt.IsZero() && c.Socket.Swallowed > 0 {
+		c.stalledAt = time.Now()
+	}
+	if !c.stalledAt.IsZero() {
+		deadline = c.stalledAt.Add(s.config.Limits.Read)
+	}
+	_ = c.SetReadDeadline(deadline)
+	if c.Socket.Await() != nil {
+		s.conns.Close(&c.Connection)
+		return
+	}
+	if c.token != "" {
+		s.conns.Move(&c.Connection, admit.Awake)
+	}
+	s.attend(c)
+}
