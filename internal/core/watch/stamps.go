@@ -26,6 +26,15 @@ type proof struct{ sentAt, after time.Duration }
 
 func (p proof) asOf(now time.Duration) time.Duration { return min(p.sentAt+atLeast(p.after), now) }
 
+// forWatchersSince leaves out the span if a watcher has come since the stamp. She has set her clock against this
+// proxy's, and so allows for any freeze from then on. But one before she came would carry the span into her time.
+func (p proof) forWatchersSince(joinedAt time.Duration) proof {
+	if p.sentAt < joinedAt {
+		p.after = 0
+	}
+	return p
+}
+
 // heardStamp is a subscriber's stamp. It was made before at, which is all that is assumed of the two.
 type heardStamp struct {
 	stamp uint64
