@@ -55,6 +55,16 @@ func (p *Plan) lowerThresholds(d rng) {
 	}
 }
 
+// rushAllowance is the further time that a rush may need under lowered thresholds. Those leave a shelf room for as few as two
+// waiters of each origin, and each waits for an archive abroad if the key has moved since the rush began.
+func (p *Plan) rushAllowance() time.Duration {
+	const leastWaiters, turn = 2, 600 * time.Millisecond // to the holder and back, and from there to the archive and back
+	if p.Thresholds == (Thresholds{}) {
+		return 0
+	}
+	return time.Duration(p.Load.Rush) * turn / time.Duration(leastWaiters*p.Regions*p.Proxies)
+}
+
 // slowDown makes every proxy's rounds long until the storm is over, so that work queues up. That
 // is a fault: proxies may find themselves unfit, and hand their shelves over.
 func (t *trial) slowDown() {
