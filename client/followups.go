@@ -119,6 +119,26 @@ func (c *Client) DropFollowUp(ctx context.Context, id, carrier string, options .
 	return c.do(ctx, c.newWrite(http.MethodDelete, path, nil, options), &struct{}{})
 }
 
+// DroppedFollowUps tells how far DropFollowUps has come.
+type DroppedFollowUps struct {
+	// Dropped may be too low after a failover.
+	Dropped int `json:"dropped"`
+	// Unfinished lists the shelves that may have more.
+	Unfinished []uint32 `json:"unfinished"`
+}
+
+// DropFollowUps removes all follow-ups of a state for good, or with a target those for one procedure or endpoint.
+// It stops when the request's time is up: call it again while it names unfinished shelves.
+func (c *Client) DropFollowUps(ctx context.Context, state FollowUpState, target string) (DroppedFollowUps, error) {
+	query := url.Values{"state": {string(state)}}
+	if target != "" {
+		query.Set("for", target)
+	}
+	var dropped DroppedFollowUps
+	err := c.do(ctx, &request{method: http.MethodDelete, path: "/v1/follow-ups?" + query.Encode(), serial: true, once: true}, &dropped)
+	return dropped, err
+}
+
 // PutEndpoint registers or changes an endpoint, and returns it with its secret. Without a secret, a new
 // endpoint gets one and an old one keeps its own. A secret that is replaced signs too for another day.
 func (c *Client) PutEndpoint(ctx context.Context, e Endpoint) (Endpoint, error) {

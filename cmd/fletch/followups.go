@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/node"
 )
 
 func init() { commands = append(commands, newFollowUps) }
@@ -137,6 +138,14 @@ func newFollowUpsStep(verb, short, past string, step func(*client.Client, contex
 		if *all == (len(ids) > 0) {
 			return hinted(errors.New("give either IDs or --all"), "`fletch follow-ups list --state failed` shows the IDs")
 		}
+		if *all && verb == "drop" {
+			status, err := c.Status(ctx)
+			if err != nil {
+				return err
+			} else if status.ClusterVersion >= int(node.DropsSince) {
+				return chosen.dropInBulk(ctx, c, out)
+			}
+		}
 		// All are listed first, since one that is retried may fail again at once.
 		var found []client.FollowUp
 		err := chosen.each(ctx, c, func(f client.FollowUp) bool {
@@ -172,6 +181,18 @@ func newFollowUpsStep(verb, short, past string, step func(*client.Client, contex
 		return cmp.Or(err, out.line(map[string]int64{past: done.Load()}, "%d %s", done.Load(), past))
 	})
 	return cmd
+}
+
+// dropInBulk goes on for as long as the shelves that are unfinished make progress.
+func (s *selection) dropInBulk(ctx context.Context, c *client.Client, out *printer) error {
+	for total := 0; ; {
+		step, err := c.DropFollowUps(ctx, client.FollowUpState(s.state), s.target)
+		total += step.Dropped
+		if err != nil || step.Dropped == 0 || len(step.Unfinished) == 0 {
+			s.unanswered = step.Unfinished
+			return cmp.Or(err, s.checkWhole(), out.line(map[string]int{"dropped": total}, "%d dropped", total))
+		}
+	}
 }
 
 // printFollowUps shows those that a call has made.

@@ -77,6 +77,14 @@ func (j *jobs) start(count int, length time.Duration) {
 			j.cluster.After(j.draw.between(0, length), func() { j.tidy(func(node.FollowUpPage) {}) })
 		}
 	}
+	if count > 0 && j.draw.chance(0.3) {
+		j.cluster.After(j.draw.between(0, length), j.dropMessages)
+	}
+}
+
+func (j *jobs) dropMessages() {
+	choice := node.FollowUpChoice{State: pick(j.draw, wire.Pending, wire.Late, wire.Failed), For: "warehouse"}
+	j.operatorsProxy().DropFollowUps(choice, 2*time.Second, func(node.Dropped) {})
 }
 
 func (j *jobs) submit() {
@@ -230,6 +238,23 @@ func (m *Machine) FollowUps(q node.FollowUpQuery, timeout time.Duration, done fu
 // FollowUps fetches one page of follow-ups, for a story.
 func (c *Cluster) FollowUps(at string, q node.FollowUpQuery) node.FollowUpPage {
 	return await(c, func(done func(node.FollowUpPage)) { c.Machine(at).FollowUps(q, Timeout, done) })
+}
+
+// DropFollowUps asks the machine to drop follow-ups in bulk.
+func (m *Machine) DropFollowUps(choice node.FollowUpChoice, timeout time.Duration, done func(node.Dropped)) {
+	ledger, drop := &m.cluster.followUps, &bulkDrop{target: choice.For, until: forever}
+	ledger.drops = append(ledger.drops, drop)
+	ask(m, timeout, node.Dropped{Status: object.Unavailable}, node.Dropped{Status: object.Unavailable}, func(dropped node.Dropped) {
+		if dropped.Status == object.Succeeded {
+			drop.until = m.cluster.now
+		}
+		done(dropped)
+	}, func(core *node.Node, reply func(node.Dropped)) { core.DropFollowUps(choice, timeout, reply) })
+}
+
+// DropFollowUps drops follow-ups in bulk, for a story.
+func (c *Cluster) DropFollowUps(at string, choice node.FollowUpChoice) node.Dropped {
+	return await(c, func(done func(node.Dropped)) { c.Machine(at).DropFollowUps(choice, Timeout, done) })
 }
 
 // Step asks a machine to retry or drop a follow-up, as an operator does.

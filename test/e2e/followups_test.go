@@ -105,4 +105,9 @@ func TestOrdersReachTheWarehouseAndTheBooksThoughTheirHolderDies(t *testing.T) {
 	})
 	expect(t, c.at(survivor.Name), "orders", "19")
 	admin.types("endpoint remove warehouse", 0, "removed")
+
+	_, err = c.at(survivor.Name).Call(within(t), "shop.order", client.Call{Write: []string{"unwanted"}, Args: 0})
+	check(t, err)
+	admin.types("follow-ups drop --all --state pending --for warehouse", 0, "1 dropped")
+	eventually(t, counted(0, 0))
 }

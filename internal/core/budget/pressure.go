@@ -1,5 +1,7 @@
 package budget
 
+import "math"
+
 // Pressure says how full a proxy's share for data is. A shelf is under the
 // pressure of its fullest replica, since each must store whatever commits.
 type Pressure uint8
@@ -20,10 +22,18 @@ const (
 // Refusal is the detail of a write that was refused under pressure.
 const Refusal = "a replica is short of memory; smaller writes may still fit, and deletes make room"
 
+// Spare is how many more bytes may be used before there is any pressure.
+func Spare(used, share int) int {
+	if share == 0 {
+		return math.MaxInt
+	}
+	return max(share*70/100-used, 0)
+}
+
 // Measure is the pressure of used bytes on a share. A share of 0 has no limit.
 func Measure(used, share int) Pressure {
 	switch {
-	case share == 0 || used < share*70/100:
+	case Spare(used, share) > 0:
 		return None
 	case used < share*85/100:
 		return High

@@ -1,6 +1,8 @@
 package followup
 
 import (
+	"iter"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -15,47 +17,57 @@ func (s *Schedule) Waiting() wire.FollowUpCounts {
 	return wire.FollowUpCounts{Pending: s.index.pending.Len(), Late: s.index.late(wall), Failed: s.index.failed.Len()}
 }
 
-// Backlog is for the shelf's report. A shelf that is within a hundredth of its limit counts as full, or
-// one that hovers there would be so only now and then.
+// Backlog is for the shelf's report.
 func (s *Schedule) Backlog() atlas.Backlog {
 	if s.env.View.Format.InUse < 2 {
 		return atlas.Backlog{}
 	}
 	counts := s.Waiting()
-	return atlas.Backlog{Late: counts.Late, Failed: counts.Failed, Full: s.leader.Draft.FollowUps() >= MaxOnShelf-MaxOnShelf/100}
+	return atlas.Backlog{Late: counts.Late, Failed: counts.Failed, Full: s.keeper.full()}
 }
 
-// Receive takes a request for a listing. It returns false for any other message, and until the index is whole.
+// Receive takes a request to list or to drop. It returns false for any other message, and until the index is whole.
 func (s *Schedule) Receive(m wire.ShelfMessage) bool {
-	request, mine := m.(*wire.FollowUpsRequest)
-	if !mine || !s.unindexed.Done() {
+	if !s.unindexed.Done() {
 		return false
 	}
-	response := &wire.FollowUpsResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID, Counts: s.Waiting()}
-	response.Found, response.More = s.list(request.Query)
-	s.env.Send(request.ReplyTo.Proxy, response)
+	switch request := m.(type) {
+	case *wire.FollowUpsRequest:
+		response := &wire.FollowUpsResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID, Counts: s.Waiting()}
+		response.Found, response.More = s.list(request.Query)
+		s.env.Send(request.ReplyTo.Proxy, response)
+	case *wire.DropRequest:
+		s.drop(request)
+	default:
+		return false
+	}
 	return true
 }
 
 func (s *Schedule) list(q wire.FollowUpQuery) (found []wire.Carried, more bool) {
-	wall, _ := s.leader.Wall()
-	tree, bytes := s.index.pending, 0
-	if q.State == wire.Failed {
-		tree = s.index.failed
-	}
-	tree.Ascend(&entry{FollowUp: &object.FollowUp{ID: q.After}}, func(e *entry) (goOn bool) {
-		switch {
-		case e.ID == q.After:
-			return true
-		case q.State == wire.Late && !e.late(wall):
-			return false
-		case len(found) == q.Limit || bytes >= responseBytes:
-			more = true
-			return false
+	bytes := 0
+	for e := range s.inState(q.State, q.After) {
+		if len(found) == q.Limit || bytes >= responseBytes {
+			return found, true
 		}
 		found = append(found, wire.Carried{Carrier: e.carrier, FollowUp: e.FollowUp})
 		bytes += e.Size()
-		return true
-	})
-	return found, more
+	}
+	return found, false
+}
+
+// inState has the follow-ups of a state whose IDs come after one, in that order.
+func (s *Schedule) inState(state wire.FollowUpState, after object.OpID) iter.Seq[*entry] {
+	wall, _ := s.leader.Wall()
+	return func(yield func(*entry) bool) {
+		first := withID(after, state)
+		s.index.treeOf(first).Ascend(&entry{FollowUp: first}, func(e *entry) (goOn bool) {
+			return e.ID == after || (state != wire.Late || e.late(wall)) && yield(e)
+		})
+	}
+}
+
+// withID is what the index needs to find a follow-up.
+func withID(id object.OpID, state wire.FollowUpState) *object.FollowUp {
+	return &object.FollowUp{ID: id, Progress: object.Progress{Failed: state == wire.Failed}}
 }

@@ -47,6 +47,10 @@ def recur(objects, args, ctx):
 def tell(objects, args, ctx):
     objects[0].value = ctx.now
     ctx.send(args, ctx.now)
+
+def flood(objects, args, ctx):
+    for _ in range(64):
+        tell(objects, args, ctx)
 `
 
 // plan is the arguments of jobs.plan.

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "caacf52fb3afad85"
+const goldenDigest = "6a10fd2e709da5da"

@@ -66,6 +66,15 @@ type Progress struct {
 // Due is the time before which it must not be done.
 func (f *FollowUp) Due() Millis { return f.ID.Time() }
 
+// IsFor reports whether a name is that of its endpoint, or of its procedure as "module.function".
+func (f *FollowUp) IsFor(name string) bool {
+	if f.Message != nil {
+		return f.Message.Endpoint == name
+	}
+	module, function, _ := strings.Cut(name, ".")
+	return f.Call.Module == module && f.Call.Function == function
+}
+
 // Operation is what a call runs as.
 func (f *FollowUp) Operation() *Operation {
 	return &Operation{ID: f.ID, Keys: f.Keys, Writes: f.Writes, Call: f.Call, Caller: f.Caller}

@@ -2,6 +2,8 @@ package shelf
 
 import (
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -29,6 +31,41 @@ func FollowUpsWeight(followUps ...*object.FollowUp) int {
 // FollowUps counts those that the shelf's objects carry.
 func (s *State) FollowUps() int { return s.followUps }
 
+// Messages measures those for one endpoint. Bytes includes a stub for each, since most have one.
+type Messages struct{ Count, Bytes int }
+
+// Add counts one more, or with a sign of -1 one fewer.
+func (m *Messages) Add(f *object.FollowUp, sign int) {
+	m.Count += sign
+	m.Bytes += sign * (2*followUpOverhead + f.Size())
+}
+
+// MessagesFor measures the follow-ups that are messages for an endpoint.
+func (s *State) MessagesFor(endpoint string) Messages { return s.messages[endpoint] }
+
+// AllMessages has the measure of each endpoint that has any, in no order.
+func (s *State) AllMessages() iter.Seq[Messages] { return maps.Values(s.messages) }
+
+// Calls counts the follow-ups that are calls.
+func (s *State) Calls() int { return s.calls }
+
+func (s *State) count(f *object.FollowUp, sign int) {
+	s.followUps += sign
+	if f.Message == nil {
+		s.calls += sign
+		return
+	}
+	if s.messages == nil {
+		s.messages = map[string]Messages{}
+	}
+	waiting := s.messages[f.Message.Endpoint]
+	waiting.Add(f, sign)
+	s.messages[f.Message.Endpoint] = waiting
+	if waiting.Count == 0 {
+		delete(s.messages, f.Message.Endpoint)
+	}
+}
+
 // Observe sets the state's one observer, which may be nil. Copies of the state have none.
 func (s *State) Observe(observer FollowUpObserver) { s.observer = observer }
 
@@ -36,7 +73,7 @@ func (s *State) schedule(c *Schedule) {
 	o := s.held(c.Key)
 	o.FollowUps = append(slices.Clip(o.FollowUps), c.FollowUp)
 	s.bytes += FollowUpsWeight(c.FollowUp)
-	s.followUps++
+	s.count(c.FollowUp, 1)
 	if s.observer != nil {
 		s.observer.Added(o.Key, c.FollowUp)
 	}
@@ -51,7 +88,7 @@ func (s *State) finish(c *Finish) *object.FollowUp {
 	i := slices.Index(o.FollowUps, f)
 	o.FollowUps = slices.Concat(o.FollowUps[:i], o.FollowUps[i+1:])
 	s.bytes -= FollowUpsWeight(f)
-	s.followUps--
+	s.count(f, -1)
 	if s.observer != nil {
 		s.observer.Ended(f)
 	}
@@ -66,9 +103,9 @@ func (s *State) amend(c *Amend) {
 
 // followUpsArrived counts those of an object that has been added.
 func (s *State) followUpsArrived(o *object.Object) {
-	s.followUps += len(o.FollowUps)
-	if s.observer != nil {
-		for _, f := range o.FollowUps {
+	for _, f := range o.FollowUps {
+		s.count(f, 1)
+		if s.observer != nil {
 			s.observer.Added(o.Key, f)
 		}
 	}
@@ -76,9 +113,9 @@ func (s *State) followUpsArrived(o *object.Object) {
 
 // followUpsLeft counts those of an object that has been removed.
 func (s *State) followUpsLeft(o *object.Object) {
-	s.followUps -= len(o.FollowUps)
-	if s.observer != nil {
-		for _, f := range o.FollowUps {
+	for _, f := range o.FollowUps {
+		s.count(f, -1)
+		if s.observer != nil {
 			s.observer.Left(f)
 		}
 	}

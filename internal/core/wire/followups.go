@@ -1,9 +1,12 @@
 package wire
 
-import "github.com/halden-market/fletch/internal/core/object"
+import (
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+)
 
 //go:generate go run -C ../../../tools ./encoders $PWD/followups.go followups_gen.go
-//msgp:tuple FollowUpQuery FollowUpCounts Carried FollowUpsRequest FollowUpsResponse
+//msgp:tuple FollowUpQuery FollowUpCounts Carried FollowUpsRequest FollowUpsResponse FollowUpChoice DropRequest DropResponse
 
 // FollowUpState picks follow-ups for a listing.
 type FollowUpState uint8
@@ -58,3 +61,41 @@ type FollowUpsResponse struct {
 	Found     []Carried // by ID
 	More      bool      // follow those
 }
+
+// DropsSince is the cluster version from which follow-ups can be dropped in bulk.
+const DropsSince format.Version = 2
+
+// FollowUpChoice picks the follow-ups of a state. For, if set, picks only those for one procedure or endpoint.
+type FollowUpChoice struct {
+	State FollowUpState
+	For   string
+}
+
+// DropRequest is one step of dropping a shelf's follow-ups in bulk. It drops only those that it names,
+// which the last step's response listed. So a copy that comes late cannot take any that were made since.
+type DropRequest struct {
+	To      object.ShelfID
+	ReplyTo ReplyTo
+	Choice  FollowUpChoice
+	IDs     []object.OpID
+	After   object.OpID // where to go on looking
+}
+
+// Addressee implements ShelfMessage.
+func (m *DropRequest) Addressee() object.ShelfID { return m.To }
+
+// Since implements format.Added.
+func (*DropRequest) Since() format.Version { return DropsSince }
+
+// DropResponse answers a DropRequest, once that has committed.
+type DropResponse struct {
+	From      object.ShelfID
+	RequestID uint64
+	Dropped   int
+	Next      []object.OpID // the chosen ones up to Through
+	Through   object.OpID
+	More      bool // may follow that
+}
+
+// Since implements format.Added.
+func (*DropResponse) Since() format.Version { return DropsSince }

@@ -25,6 +25,10 @@ var failedCall = &object.FollowUp{
 	Progress: object.Progress{Tries: 1, Error: "division by zero", Failed: true},
 }
 
+func (f *fake) DropFollowUps(choice node.FollowUpChoice, _ time.Duration) node.Dropped {
+	return node.Dropped{Status: f.playing().fail, Count: 10*int(choice.State) + len(choice.For), Unfinished: []object.ShelfID{4}}
+}
+
 func (f *fake) FollowUps(q node.FollowUpQuery, _ time.Duration) node.FollowUpPage {
 	page := node.FollowUpPage{Status: f.playing().fail, Unanswered: []object.ShelfID{4}}
 	page.Counts.Pending, page.Counts.Late, page.Counts.Failed = 3, 2, 1
@@ -125,5 +129,16 @@ func TestAnEndpointKeepsItsSecretUntilItIsGivenAnother(t *testing.T) {
 	h.expect(h.send("GET /v1/endpoints", ""), 200, `[]`)
 	if strings.Contains(h.log.String(), "whsec_") {
 		t.Error("a secret has been logged")
+	}
+}
+
+func TestABulkDropMustNameAState(t *testing.T) {
+	h := start(t, Config{})
+	h.atVersion(1)
+	h.expect(h.send("DELETE /v1/follow-ups?state=failed", ""), 400, "one by one")
+	h.atVersion(2)
+	h.expect(h.send("DELETE /v1/follow-ups?state=failed&for=crm", ""), 200, `{"dropped":23,"unfinished":[4]}`)
+	for _, query := range []string{"", "?for=crm", "?state=done", "?state=failed&for="} {
+		h.expect(h.send("DELETE /v1/follow-ups"+query, ""), 400, "invalid")
 	}
 }

@@ -618,6 +618,29 @@ paths:
                   next: {type: string}
                   unanswered: {type: array, items: {type: integer}}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: dropFollowUps
+      summary: Remove all follow-ups of one state for good (scope admin)
+      description: |
+        Every shelf goes once through its own, until the time is up. That may miss one whose carrier is moving, and take some that are made meanwhile.
+        The request has no ID, so a repeat takes those that have been made since. It needs cluster version 2.
+      parameters:
+        - {name: state, in: query, required: true, schema: {type: string, enum: [pending, late, failed]}}
+        - {name: for, in: query, description: Only those for this procedure or endpoint., schema: {type: string}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: How far it has come.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [dropped, unfinished]
+                properties:
+                  dropped: {type: integer, description: It may be too low after a failover.}
+                  unfinished: {type: array, items: {type: integer}, description: The shelves that may have more.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/follow-ups/{id}:
     get:
       operationId: followUpOutcome

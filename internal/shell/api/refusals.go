@@ -31,6 +31,7 @@ var reasonByDetail = map[string]string{
 	admit.LargeRequests:   "large",
 	admit.LargeAnswers:    "large",
 	budget.Throttled:      "large",
+	followup.EndpointFull: "follow_ups",
 	followup.TooMany:      "follow_ups",
 }
 

@@ -60,8 +60,8 @@ func followUpWarnings(cluster *atlas.ClusterStatus) (warnings []client.Warning) 
 	if len(full) > 0 {
 		warnings = append(warnings, client.Warning{
 			Cause: "follow_ups_full", Refusing: true,
-			Problem: fmt.Sprintf("There is no room for more follow-ups on %s. Calls that would add one there are refused.", nameGroups(full)),
-			Advice:  "`fletch follow-ups list` shows what has piled up. Mend its cause, or drop it.",
+			Problem: fmt.Sprintf("There is no room for more follow-ups on %s, of scheduled calls or of some endpoint. Calls that would add such a one there are refused.", nameGroups(full)),
+			Advice:  "`fletch follow-ups list` shows what has piled up. Mend its cause, or `fletch follow-ups drop --all --state pending --for NAME`.",
 		})
 	}
 	if late > 0 {

@@ -21,6 +21,7 @@ type Backend interface {
 	// Where is node.Node.Locate.
 	Where(key object.Key, timeout time.Duration) node.Location
 	FollowUps(q node.FollowUpQuery, timeout time.Duration) node.FollowUpPage
+	DropFollowUps(choice node.FollowUpChoice, timeout time.Duration) node.Dropped
 	Outcome(id object.OpID, first object.Key, timeout time.Duration) node.Answer
 	// CommandSince is Command for a request that may be as old as an earlier version of the atlas.
 	CommandSince(c atlas.Command, since atlas.Version, timeout time.Duration) node.CommandResult

@@ -103,6 +103,28 @@ func (s *Handlers) DropFollowUp(x *Request) *problem.Problem {
 	return s.step(x, object.DropFollowUp, "drop follow-up")
 }
 
+// DropFollowUps insists on a state, so that a path which has lost its ID drops nothing.
+func (s *Handlers) DropFollowUps(x *Request) *problem.Problem {
+	state := slices.Index(FollowUpStates, client.FollowUpState(x.Query("state")))
+	switch {
+	case state < 0:
+		return problem.Invalid.Because("say which to drop, with ?state=pending, late or failed")
+	case s.backend.Atlas().Format.InUse < node.DropsSince:
+		return problem.Invalid.Because("until the cluster's version is %d, follow-ups are dropped one by one", node.DropsSince)
+	}
+	choice := node.FollowUpChoice{State: node.FollowUpState(state), For: x.Query("for")}
+	x.Act = Act{"drop " + x.Query("state") + " follow-ups", cmp.Or(choice.For, "all")}
+	dropped := s.backend.DropFollowUps(choice, x.Timeout)
+	if p := problem.FromCore(dropped.Status, ""); p != nil {
+		return p
+	}
+	answer := client.DroppedFollowUps{Dropped: dropped.Count, Unfinished: []uint32{}}
+	for _, id := range dropped.Unfinished {
+		answer.Unfinished = append(answer.Unfinished, uint32(id))
+	}
+	return x.AnswerWith(answer)
+}
+
 // step is a write of the carrier like any other, with an ID and a receipt, but it leaves the carrier's version as it is.
 func (s *Handlers) step(x *Request, action object.Action, verb string) *problem.Problem {
 	id, p := parseFollowUpID(x.Name())
