@@ -74,7 +74,7 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	if op.Kind == workload.FollowUp {
 		write, parse = appendInquiry, parseOutcome
 	}
-	conn.request = write(conn.request[:0], p.host, c.tokenOf(op), &op.Operation)
+	conn.request = write(conn.request[:0], p.host, c.tokenOf(op), op.AsSent(&op.Operation))
 	if c.Direct {
 		conn.request = addHeader(conn.request, "Fletch-Direct: 1\r\n")
 	}

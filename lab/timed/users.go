@@ -15,7 +15,7 @@ import (
 // authenticated returns what the API would hand the core: a user's operation has her claims, and a caller of her own.
 func authenticated(op *workload.Op) *object.Operation {
 	if op.User == nil {
-		return &op.Operation
+		return op.AsSent(&op.Operation)
 	}
 	request, subject := *op.Running(), op.User.Subject
 	hash := sha256.Sum256([]byte(subject))

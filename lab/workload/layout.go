@@ -31,6 +31,8 @@ type Layout struct {
 	Direct bool
 	// Plain makes it the shop without time, shop.PlainSource.
 	Plain bool
+	// Finding has the plain shop's checkouts find their keys: see Op.AsSent.
+	Finding bool
 	// Users gives each cart's shopper a token of her own, for all that the shop allows her.
 	Users bool
 	// Allotments is nil if the shoppers of sales use the exact shop, as all others do.

@@ -129,6 +129,7 @@ type Op struct {
 	holdFor   time.Duration // how long its hold lasts; 0 for ever
 	heldSince time.Duration // when the hold that it continues was granted
 	lends     bool          // its event has allotments
+	finds     bool          // see AsSent
 
 	exact  *object.Operation // what to ask of the exact shop if this, at an allotment, is in vain
 	paused time.Duration     // before it was asked, after "try again"

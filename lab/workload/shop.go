@@ -21,6 +21,8 @@ const (
 	Allotted = "allotted"
 	// Plain has no expiry, no time and one token for all.
 	Plain = "plain"
+	// Finding is the plain one, but its checkouts name only their carts, and find the rest with ctx.need.
+	Finding = "finding"
 )
 
 // UsePlainShop has the shoppers use the plain shop, on the service token.
@@ -31,6 +33,8 @@ func (l *Layout) Shop() string {
 	switch {
 	case l.Allotments != nil:
 		return Allotted
+	case l.Finding:
+		return Finding
 	case l.Plain:
 		return Plain
 	}
@@ -39,6 +43,9 @@ func (l *Layout) Shop() string {
 
 // ShopSource is the source of the module shop.Module.
 func (l *Layout) ShopSource() string {
+	if l.Finding {
+		return shop.PlainSource + findingSource
+	}
 	if l.Plain {
 		return shop.PlainSource
 	}

@@ -165,6 +165,7 @@ func (v visit) passBy() {
 func (v visit) call(function string, args []byte, written ...string) {
 	op := v.op
 	op.Call = &object.Call{Module: shop.Module, Function: function, Args: args}
+	op.finds = v.Finding && (function == shop.Checkout || function == shop.Basket)
 	op.Keys, op.Writes = make([]object.Key, len(written), len(written)+1), uint8(len(written))
 	for i, key := range written {
 		op.Keys[i] = object.Key(key)

@@ -163,5 +163,6 @@ func (qs *Queues) countInsisting(q *Queue, w *Waiter, change int) {
 	if w.insists {
 		q.insisting += change
 		qs.insisting += change
+		q.triedAt = 0 // those behind it may lack nothing else, so even a long queue must be gone over
 	}
 }

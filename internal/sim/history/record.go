@@ -147,8 +147,13 @@ func sameResult(a, b []byte) bool {
 // sameVerdict compares all but versions. The wording of a rejection is no
 // promise, and the API does not always tell its two kinds apart.
 func sameVerdict(a, b *object.Outcome) bool {
-	return (a.Status == object.Succeeded) == (b.Status == object.Succeeded) && slices.Equal(a.Found, b.Found) &&
+	return (a.Status == object.Succeeded) == (b.Status == object.Succeeded) && sameKeys(a.Found, b.Found) &&
 		sameResult(a.Result, b.Result) && slices.EqualFunc(a.Got, b.Got, sameValue) && slices.EqualFunc(a.FollowUps, b.FollowUps, sameFollowUp)
+}
+
+// sameKeys ignores their order, which the API does not promise.
+func sameKeys(a, b []object.Key) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(key object.Key) bool { return !slices.Contains(b, key) })
 }
 
 func sameFollowUp(a, b *object.FollowUp) bool {

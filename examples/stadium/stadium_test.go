@@ -1,0 +1,9 @@
+package stadium_test
+
+import (
+	"testing"
+
+	"github.com/halden-market/fletch/internal/shell/testrunner/gotest"
+)
+
+func TestTheProcedures(t *testing.T) { gotest.Run(t, "", 20) }
