@@ -184,7 +184,7 @@ bin/golangci-lint: tools/go.mod
 bin/etcd: tools/etcd/go.mod
 	go build -C tools/etcd -o ../../bin/etcd go.etcd.io/etcd/server/v3
 
-# Fletch beside etcd and PostgreSQL, in turn on this machine, which should be quiet. See docs/peers.md.
+# Fletch beside etcd and PostgreSQL, in turn on this machine, which should be quiet. See lab/peers.md.
 REGIONS ?= 10
 PROXIES ?= 4
 ROUNDS ?= 1 2 3
@@ -238,7 +238,7 @@ sim-fixed: build
 sim-fresh: build
 	bin/fletch-lab sim --fresh --for $(SIM_TIME)
 
-# Lists what the seeds and the stories do not reach of the core. See docs/coverage.md.
+# Lists what the seeds and the stories do not reach of the core. See lab/coverage.md.
 coverage:
 	@go run -C test ./coverage -seeds $(SIM_SEEDS)
 

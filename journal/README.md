@@ -11,7 +11,7 @@ A file tells what was known when it was written, and points forward where later 
 
 ## Bugs
 Each bug that has been found since 52a7f88 has a file here, `bug-NN-name.md`, and `make bugs` lists them with their states. A review of 52a7f88 found those up to 85.
-Testers and the fixing found those from 100 on. [docs/bugs.md](../docs/bugs.md) has the earlier ones, and the README describes [those that are open](../README.md#known-issues).
+Testers and the fixing found those from 100 on. [early-bugs](early-bugs.md) has the earlier ones, and the README describes [those that are open](../README.md#known-issues).
 [what-correctness-cost](what-correctness-cost.md) measures their fixes together. The tests that their fixes changed [have been checked](changed-tests.md).
 
 ## Where it began, and where it stands

@@ -14,7 +14,7 @@ with a fresh cart, so the slowest 1% would always pay twice. This was known from
 | **The take is the truth; the giver's next leader finds out** | one commit | a failover must ask the neighbours |
 
 The first three were rejected on paper. The fourth is `internal/custody/express.go`; `--no-express` turns it off, so both
-sides can be run on any commit. The figures of both are in `docs/performance-appendix.md`.
+sides can be run on any commit. The figures of both are in the page that `make figures` writes to `out/`.
 
 ## Why it is safe
 Only committed state travels, only to shelves that the giver's log already names as partners, and a new leader fences every

@@ -92,7 +92,7 @@ the isolation, with every operation answered and redundancy back in 12 s. Proxie
 tell the two causes apart. `Retry-After` now grows only as the ration lasts (`overload.md`).
 
 Churn stalled 1.2 to 1.9 s at 40 proxies in three runs. At 400 every kill stalled under 1.5 s, but one checkout in the second of a *leave* took
-3.7 s. The simulator showed a handover dropping a parcel while its errand went on. That is mended (`docs/bugs.md`): in the simulator
+3.7 s. The simulator showed a handover dropping a parcel while its errand went on. That is mended (`journal/early-bugs.md`): in the simulator
 the longest wait of a leave fell from 1.44 to 0.83 s, and in the next run at 400 no stall was over 1.4 s
 (`reports/couriers`).
 

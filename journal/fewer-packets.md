@@ -71,7 +71,7 @@ Simulated, 8 regions of 5 at `--scale .1`, the last phase.
 | `holder-loss`: µs; the three stalls | 515; 1089, 1520, 1045 | 465; 1172, 1551, 1028 | 406; 1092, 1310, 1051 |
 | capacity (`peak`, 5 regions of 3, 90,000 a second): µs | 119 | 118 | 118 |
 
-The new timing made two stories fail, and both showed [real bugs](../docs/bugs.md): a deposed holder's own requests, and feeds' reads, were not retried after a change of leader.
+The new timing made two stories fail, and both showed [real bugs](early-bugs.md): a deposed holder's own requests, and feeds' reads, were not retried after a change of leader.
 
 ## What did not gain enough
 Simulated on 8 regions of 10, where the chosen code takes 414 µs and a regional checkout 23.2 ms at p50. Only the first variant is in a commit.

@@ -126,7 +126,7 @@ The seed passes, but with little to spare. The plan's three other streams pass t
 A window still hears nothing of a shelf's waiters. A request that is dropped there takes half a place off it after 0.8 s, while an answer that did not wait in the work queue adds a whole one.
 And an overdue request gives up its place, but is sent again. So origins keep sending several times what the shelf takes.
 
-**What else it found.** No wrong answer. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../docs/coverage.md) say what is still out of reach.
+**What else it found.** No wrong answer. The stories for the unreached code all passed at once, and each fails with its rule broken. [The figures](../lab/coverage.md) say what is still out of reach.
 
 **The pool stopped every ten seconds.** With a window for each priority, seed 1799348217 failed again, with 283 operations left. We first blamed the new windows, but eight streams of its plan were as slow before them.
 The answers came in waves. A shelf forgot its jam ten seconds after it had last waited, although it was still sending operations to the pool. It then called the objects back, and the centre had to wait for them.

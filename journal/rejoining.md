@@ -30,7 +30,7 @@ and a power cut all take the same path, so that path runs on every start and not
 
 ## What we got wrong
 The argument on paper assumed that a candidate is the same process from request to answer. The Spin model (`spec/rejoin.pml`)
-showed three holes, all in `docs/bugs.md`: a stale disk could win the *same* term twice, because Raft repeats a vote; it could
+showed three holes, all in `journal/early-bugs.md`: a stale disk could win the *same* term twice, because Raft repeats a vote; it could
 count votes earned by its earlier, longer log; and an unsure word has to expire, or two stale disks that never overlap add up.
 
 ## First voters

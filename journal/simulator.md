@@ -71,7 +71,7 @@ The last four need a second rare event in the same instant, and rest on their ow
 busy machine, before handicaps were added: more than we wanted. Four fifths of that is inside the core's rounds, with no
 part standing out.
 
-**The long run.** Two of 66,000 seeds failed at `d193214`, for one reason (`docs/bugs.md`). With that mended, the code of `ee89df8` passed
+**The long run.** Two of 66,000 seeds failed at `d193214`, for one reason (`journal/early-bugs.md`). With that mended, the code of `ee89df8` passed
 100,211 different seeds and failed none: ranges from 1, 40,100,000, 50,000,000, 60,000,000, 61,000,000 and 605,126,768,948, most of them ended by `--for`.
 That was before [couriers](couriers.md). With them, 20,314 seeds passed at `e38556a` and 14,562 at `dcbb684`. At `413de01`, 11,464 passed and one
 did not finish: a rush under `pull` at 400 proxies, which uses no couriers. With that [mended](pull.md), 21,284 seeds passed at `9d020be`. The core
@@ -120,7 +120,7 @@ than three different errors the dates in between may get 410 too. One seed had a
 **Deploys.** Each edition of the module computes something else and names itself in its outcome. The checker replays a call with the edition that the log
 names, and that must be no older than what the call's origins had. Values are padded with letters, since the checker takes any spacing of a value for the same.
 
-**What the new seeds found** besides is in `docs/bugs.md`: a 400 for a good ID after old messages, and a round trip of 70 hours. For the first we tried to believe the
+**What the new seeds found** besides is in `journal/early-bugs.md`: a 400 for a good ID after old messages, and a round trip of 70 hours. For the first we tried to believe the
 proxy's own clock whenever it agreed with the ID. An existing story rightly refused that: a clock that is a year ahead must not vouch for an ID from that year.
 Other failures were the simulator's. Its operator did not name a joiner that `recover-atlas` missed, its clients retried an ID from the future for ever,
 and its check of full memory did not know that a write may shrink a value. A listing was held to a write that a cut-off shelf had made after the operator had

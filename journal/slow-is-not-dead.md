@@ -57,6 +57,6 @@ The controller's old plans named one proxy for three shelves at 40 regions of 10
 
 ## What is left
 - **Time that a host steals is still a fault,** though a virtual machine that asks for more loses more. We deleted the rule that a stand-in keeps a shelf for 15 s, and trusted probations to hold such a shelf.
-  That was wrong, and the rule [is back](../docs/bugs.md#a-stutter-that-followed-the-leader-sent-a-shelf-round-its-voters-again). The runs above were made without it. This has not been run on busy hosts.
+  That was wrong, and the rule [is back](early-bugs.md#a-stutter-that-followed-the-leader-sent-a-shelf-round-its-voters-again). The runs above were made without it. This has not been run on busy hosts.
 - A shelf does not return to a home that is full, so a stand-in may lead two until the load falls.
 - Hubs and relays are judged as before. A relay was changed about once in ten seconds among twelve full proxies, and up to six times in a collapse.

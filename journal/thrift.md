@@ -21,7 +21,7 @@ process. At 160 entries a second nothing batches by itself: each entry was 8 mes
 | all of these | 560 | 2.32 floors | 13.9 ms |
 
 That is far less than the halving that counting packets predicted: a process that is woken for anything pays most of the price.
-`docs/performance-appendix.md` has `--lavish` against the default on one commit.
+The page that `make figures` writes to `out/` has `--lavish` against the default on one commit.
 
 We did not make the replica in the leader's own region lazy, though it has the most slack. It must have the best log when the
 leader dies, or the shelf fails over to another region.

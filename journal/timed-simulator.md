@@ -3,7 +3,7 @@
 ## The problem
 At 400 proxies Fletch collapsed on workloads that it passed at 40. A real run of that size needs fifty machines, cannot be replayed, and leaves
 no trace of why. [The first simulator](simulator.md) replays, but its rounds cost next to nothing, so no proxy ever has more work than time.
-[The lab's guide](../docs/lab.md#workloads-on-the-simulator) says how to use this one.
+[The lab's guide](../lab/README.md#workloads-on-the-simulator) says how to use this one.
 
 ## The choices
 **A new engine, and not costs added to the old one.** That one has a single queue of events and watches every commit. The core alone needs

@@ -16,7 +16,7 @@ Leaving it out would have hidden Fletch's strongest rival. With peak at `--scale
 | `regional_read` p99 | 190 | 147 | 2.7 |
 
 Two-phase commit was not built: it would lock an event's counter for a wide-area round trip and two commits. Lending the
-cart (docs/peers.md) locks it for one commit.
+cart (lab/peers.md) locks it for one commit.
 
 **A hot row must not hurt its neighbours more than it has to.** The first set-up queued writes by key in the application,
 and the guess was that this was enough. With hot-block at `--scale 0.01 --seconds 0.1` it was not: etcd's

@@ -13,7 +13,7 @@ import (
 	"fletchaudit/record"
 )
 
-// A Promise is what a violation breaks. docs/audit.md has their words.
+// A Promise is what a violation breaks. journal/the-first-audit.md has their words.
 type Promise string
 
 const (

@@ -4,7 +4,7 @@
 // A baseline gets the same shoppers, load driver and wide-area delays as Fletch, and
 // its history passes the same checker. It keeps the same promises: it answers
 // only what is on disks in two regions, and stores a receipt with each write.
-// Where there is a choice, the baseline is favoured. docs/peers.md lists the choices.
+// Where there is a choice, the baseline is favoured. lab/peers.md lists the choices.
 package baselines
 
 import (

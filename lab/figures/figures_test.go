@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"io/fs"
 	"os"
+	"path"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -30,7 +31,9 @@ func TestThePageIsUpToDate(t *testing.T) {
 	committed, err := fs.Glob(repository, PlotsPath+"/*")
 	check(t, err)
 	for name := range made {
-		committed = append(committed, name)
+		if !strings.HasPrefix(name, path.Dir(AppendixPath)+"/") {
+			committed = append(committed, name)
+		}
 	}
 	for _, name := range committed {
 		if text, _ := fs.ReadFile(repository, name); !bytes.Equal(text, made[name]) {
@@ -158,7 +161,7 @@ func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
 	}
 
 	// The axis goes up to 300, and the line through the worse of the runs at 1,000.
-	plot := made[PlotsPath+"/m-cpu-by-size.svg"]
+	plot := made["out/plots/m-cpu-by-size.svg"]
 	check(t, xml.Unmarshal(plot, new(struct{})))
 	if bytes.Count(plot, []byte("<circle")) != 5 || !bytes.Contains(plot, []byte(`"76,187 620,50"`)) || !bytes.Contains(plot, []byte(">peak no-express<")) {
 		t.Errorf("the plot is:\n%s", plot)

@@ -13,12 +13,12 @@ import (
 	"text/template"
 )
 
-// The templates have the prose. Both pages, all in the plots' folder, and a part of the README are made.
+// The templates have the prose. Both pages, the plots beside each, and a part of the README are made. The appendix is too large to commit.
 const (
 	TemplatePath         = "docs/performance.tmpl"
 	PagePath             = "docs/performance.md"
-	AppendixTemplatePath = "docs/performance-appendix.tmpl"
-	AppendixPath         = "docs/performance-appendix.md"
+	AppendixTemplatePath = "lab/figures/all-reports.tmpl"
+	AppendixPath         = "out/all-reports.md"
 	PlotsPath            = "docs/plots"
 	ReadmePath           = "README.md"
 )
@@ -178,7 +178,7 @@ func (p *page) draw(name string, plot plot) string {
 		return ""
 	}
 	file := strings.ReplaceAll(strings.TrimPrefix(name, ".-"), "/", "-") + ".svg"
-	p.files[path.Join(PlotsPath, file)] = plot.svg()
+	p.files[path.Join(path.Dir(p.path), path.Base(PlotsPath), file)] = plot.svg()
 	return fmt.Sprintf("![%s](%s/%s)", plot.title, path.Base(PlotsPath), file)
 }
 

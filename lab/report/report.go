@@ -19,7 +19,7 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-// Report is the outcome of a run. docs/lab.md explains each field.
+// Report is the outcome of a run. lab/README.md explains each field.
 type Report struct {
 	// GeneratorLate is empty if the load was sent on time. It comes first, so that no reader misses it.
 	GeneratorLate string   `json:"generator_late,omitempty"`

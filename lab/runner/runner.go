@@ -52,7 +52,7 @@ type Config struct {
 	WatcherGenerators int
 	// WaitLimit bounds each wait for machines to appear or the cluster to settle.
 	WaitLimit time.Duration
-	// Rules, if zero, are those that docs/lab.md describes.
+	// Rules, if zero, are those that lab/README.md describes.
 	Rules   load.Rules
 	Profile Profile
 	Backup  Backup

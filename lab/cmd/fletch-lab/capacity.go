@@ -38,7 +38,7 @@ func init() {
 until they fall behind, which takes three minutes at most. Then a new cluster
 plays the last rate that held, and its history is checked. The traffic is the last
 phase of the workload, by default workloads/peak.json. It needs Linux, taskset and
-idle cores. See docs/lab.md.`,
+idle cores. See lab/README.md.`,
 		Example: `  fletch-lab capacity --report capacity.json
   taskset -c 0-7 fletch-lab capacity --shop plain --fletch ../old/bin/fletch`,
 		Args: cobra.MaximumNArgs(1),

@@ -38,7 +38,7 @@ func init() {
 		Short: "Play a workload against Fletch, etcd and PostgreSQL, and report the ratios",
 		Long: `Compare starts each system in turn on this machine, plays the same workload
 against it with the same delays, and checks every answer. Faults are left out.
-It exits with 0 only if every system kept every promise. See docs/peers.md.`,
+It exits with 0 only if every system kept every promise. See lab/peers.md.`,
 		Example: `  fletch-lab compare workloads/peak.json --scale 0.1 --report peers.json
   fletch-lab compare workloads/hot-block.json --scale 0.1 --systems fletch,postgres -- --placement pull`,
 		Args: cobra.MinimumNArgs(1),

@@ -17,7 +17,7 @@ func init() {
 		Short: "Print a random workload for 400 proxies, with faults and excess load",
 		Long: `Draw prints a random workload, within what Fletch promises to survive. Its last
 phase starts 10 s after the last fault or excess load has ended. Play it with and
-without --undisturbed, and give both reports to judge. See docs/lab.md.`,
+without --undisturbed, and give both reports to judge. See lab/README.md.`,
 		Example: `  fletch-lab draw --seed 7 > 7.json
   fletch-lab draw --seed 7 --undisturbed > 7-undisturbed.json`,
 		Args: cobra.NoArgs,

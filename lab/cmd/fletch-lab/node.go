@@ -32,7 +32,7 @@ func (f *nodeFlags) command() *cobra.Command {
 Machine 0 is the runner: it checks the history, writes the report, and needs the most
 memory. The next --generators machines make the load, and the rest run the
 proxies. All of them exit when the run is over. A proxies' machine may be cut
-off, restarted with the same command, or lost. See docs/lab.md.`,
+off, restarted with the same command, or lost. See lab/README.md.`,
 		Example: `  # 1 runner, 10 generators, and 400 machines of one proxy each, named lab-0 to lab-410
   export ` + secretVariable + `=...
   fletch-lab node workloads/peak.json --index $I --machines 411 --generators 10 --hosts lab-%d --report peak.json`,

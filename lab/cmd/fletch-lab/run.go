@@ -31,7 +31,7 @@ func init() {
 		Short: "Play a workload against a cluster on this machine, and check every answer",
 		Long: `Run starts a cluster of real proxies, loads the workload's objects, plays its
 phases and faults through the public API, reads everything back and checks the
-whole history. It exits with 0 only if every promise held. See docs/lab.md.`,
+whole history. It exits with 0 only if every promise held. See lab/README.md.`,
 		Example: `  fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.1 --report peak.json
   fletch-lab run workloads/hot-block.json --regions 10 --proxies 4 --scale 0.1 --profile holder-of-event:19960`,
 		Args: cobra.ExactArgs(1),

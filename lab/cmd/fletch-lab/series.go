@@ -38,7 +38,7 @@ flags of node. Flags after -- are for every run. Each run gets new processes and
 
 The first --runners machines take turns: while one checks a history, another starts the next
 run. Each leaves NAME.json and NAME.log in its --reports folder, also for a run that failed.
-The series goes on after a failure, and exits with 0 only if every run was ok. See docs/lab.md.`,
+The series goes on after a failure, and exits with 0 only if every run was ok. See lab/README.md.`,
 		Example: `  # 3 runners, 10 generators, and 40 machines of ten proxies each
   export ` + secretVariable + `=...
   fletch-lab series lab/plans/bad-days.txt --index $I --machines 53 --runners 3 --generators 10 --hosts lab-%d --reports out`,

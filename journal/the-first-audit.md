@@ -1,13 +1,13 @@
-# Audit
+# The first audit
 
 [audit/](../audit) checks Fletch from outside. It was written from Halden's requirements, these documents and the API's description,
 without sight of the implementation, and shares no code with it. The counts on this page come from [audit/results](../audit/results).
 
-**The final commit, fb99f0f, was audited on ONE machine. Every promise that was tried held, over 2,087,929 operations.**
+**Commit fb99f0f was audited on ONE machine. Every promise that was tried held, over 2,087,929 operations.**
 **The last audit on [separate machines](#on-separate-machines) was at 5a01a24,** and the product has changed since. On one machine `kill -9`
-keeps the page cache, so the final audit does not test `fsync`, and it has neither a real network nor TLS for clients.
+keeps the page cache, so this audit does not test `fsync`, and it has neither a real network nor TLS for clients.
 
-## The final audit
+## At fb99f0f
 Each row ran once, several at a time on 16 shared cores, with the audit as of be579d7. Unless it says otherwise, it had 5 regions of 3 proxies
 with the world's delays, 5 replicas and `adaptive` placement. The load has two hot sales, and sends 15% of its writes to two proxies at once.
 The 31 usual faults are crashes, pauses, partitions, old and empty disks, clock jumps, lost regions, churn, rushes, and combinations of them.
@@ -59,7 +59,7 @@ All of these held at fb99f0f. The counts are those of the first two rows above, 
 | Limits and bad input; reused, future and made-up IDs; failing procedures; `ETag`; `/v1/where`; tokens' scopes, expiry and revocation; a read moves nothing | one request each, before the load | each run but the recoveries |
 
 The checker can fail. Its tests doctor a record in 49 ways and a recovery in 10, and each is caught. When every proxy's log was cut short, which is
-far beyond [the bound on old disks](guarantees.md#old-disks), it [found](../audit/results/one-machine-90dba13-all-logs-short.txt) lost writes, forks and stale reads.
+far beyond [the bound on old disks](../docs/guarantees.md#old-disks), it [found](../audit/results/one-machine-90dba13-all-logs-short.txt) lost writes, forks and stale reads.
 
 Promised, and **not tried** at the final commit:
 - Only at 5a01a24: power cuts, full disks, one-way partitions, that a region which is cut off refuses within 2 s, and that no token is stored or logged.
@@ -71,15 +71,15 @@ Promised, and **not tried** at the final commit:
 ## Findings
 No run within the bounds, at any commit, has shown a lost, repeated, stale or misordered operation.
 
-1. **Not all damage was noticed,** until [bug 5](../journal/bug-05-lost-end-of-log.md) and [bug 7](../journal/bug-07-damaged-manifest.md) were mended. A proxy whose newest log was cut short or deleted started without complaint, and counted as
-   [an old disk](guarantees.md#old-disks). So did several with a flipped bit in a file; from outside one cannot tell whether that bit was in use.
+1. **Not all damage was noticed,** until [bug 5](bug-05-lost-end-of-log.md) and [bug 7](bug-07-damaged-manifest.md) were mended. A proxy whose newest log was cut short or deleted started without complaint, and counted as
+   [an old disk](../docs/guarantees.md#old-disks). So did several with a flipped bit in a file; from outside one cannot tell whether that bit was in use.
 2. **A rush under `--placement pull` leaves a backlog,** although it too now says 429. At 90dba13, with `-rate 800`, a rush of 32 s and further faults after it, one write took 77 s.
 3. **A cluster that falls from three regions to two serves on,** even once the lost proxies are removed. The documents said that it refuses, and were corrected.
 4. **If every proxy crashes and one region's disks are lost, some shelves never get a holder again,** although three intact
-   disks have them. That is [a stated bound](guarantees.md#when-fletch-waits), but narrower than P1's words suggest. It was seen at
+   disks have them. That is [a stated bound](../docs/guarantees.md#when-fletch-waits), but narrower than P1's words suggest. It was seen at
    an earlier commit, with `audit dev -faults kill-all-erase`, and was not played again.
 
-What earlier audits found, such as a long round that made a proxy miss `Fletch-Timeout`, is fixed and in [bugs.md](bugs.md).
+What earlier audits found, such as a long round that made a proxy miss `Fletch-Timeout`, is fixed and in [bugs.md](early-bugs.md).
 
 ## On separate machines
 At 5a01a24, 15 virtual machines made 5 regions of 3, with TLS, io_uring and round trips of 20 to 205 ms. Beside most of the faults above they had

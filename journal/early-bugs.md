@@ -1,9 +1,9 @@
 # Bugs
 
 Each entry gives the cause, the cure, and the command that shows the bug. For measurements, follow its link to the
-[journal](../journal/README.md) or to a report.
+[journal](README.md) or to a report.
 
-This page ends at 52a7f88. [Later bugs](../journal/README.md#bugs) have a file each, and their fixes replace some of the cures below.
+This page ends at 52a7f88. [Later bugs](README.md#bugs) have a file each, and their fixes replace some of the cures below.
 The README lists [those that are open](../README.md#known-issues).
 
 # Found by tests
@@ -14,7 +14,7 @@ target. Shown by `go test ./internal/shell/transport -run 'TestIsolationHolds.*/
 
 ## Colliding dict keys kept a procedure running for seconds
 The meter took every probe of a hash chain to be cheap, but large integers with one hash are compared in full. Such keys
-now pay for their size at each probe ([journal](../journal/metering-procedures.md)).
+now pay for their size at each probe ([journal](metering-procedures.md)).
 Shown by `go test ./internal/core/procedure -run 'TestAttacksBySource/colliding'`.
 
 ## A proxy short of CPU abandoned healthy relays, and reordered its messages
@@ -28,11 +28,11 @@ in the searches `BREAK_FIRST_VOTES` and `BREAK_OWN_VOTES`.
 
 ## Under overload the lab's generator fell far behind, and ran out of files
 Attempts that waited for a connection each kept a goroutine and a ticking timer, every operation queued for one channel,
-and racing evictions let connections pass their limit ([journal](../journal/load-generator.md)). Shown by
+and racing evictions let connections pass their limit ([journal](load-generator.md)). Shown by
 `fletch-lab run workloads/overload.json --regions 10 --proxies 4 --scale 0.1 --seconds 0.5`.
 
 ## A paused leader could collect the word of one old disk after another
-The timer below has since been [replaced](../journal/bug-68-unsure-answers-outlast-a-freeze.md).
+The timer below has since been [replaced](bug-68-unsure-answers-outlast-a-freeze.md).
 Each replica in turn came back with an old disk, acknowledged a deposed leader's entry, and caught up again. No two disks
 were ever stale together, yet on waking the leader had five acknowledgements and committed over its successor. A paused
 candidate could collect votes in the same way. The word of an unsure replica now expires after 2 s. Shown by
@@ -49,7 +49,7 @@ voters in several regions, no shelf exists before that, and a first proxy that h
 `go test ./internal/core/node -run TestTheFirstProxysDisk`.
 
 ## Busy objects that were needed together traded places for ever
-Every answer was right, but many operations got none ([journal](../journal/errands.md)). Shown by
+Every answer was right, but many operations got none ([journal](errands.md)). Shown by
 `go test ./internal/core/exec/adaptive -run EndUpTogether`.
 
 ## A courier that could not reach a proxy cost every operation a repeat
@@ -64,12 +64,12 @@ carries the log. Couriers now take 256 KB for each entry, and the rest goes stra
 ## An object that came back early could stay in its dependency set for ever
 If it returned before its holder knew that its give had committed, and went on by express, nothing removed it. It then kept a
 little memory for each later operation on a busy object that it had been tied to. Such an object now waits for an ordinary parcel.
-No test measures this: a panic put there for the purpose fired in one seed with couriers before, and in none after ([journal](../journal/couriers.md)).
+No test measures this: a panic put there for the purpose fired in one seed with couriers before, and in none after ([journal](couriers.md)).
 
 ## Tiny floats held the core for seconds
 `strconv` takes 14 µs to parse `1e-330`, and the meter charged two steps. 256 KiB of them, as args or as a stored value, held the core for
 0.5 s and deposed its holder. Such numbers now pay, and a call also stops after 50 ms of processor time, whatever its steps.
-[The measurements](../journal/costly-calls.md). Shown by `fletch-lab attack float-args float-values` and `go test ./internal/core/procedure -run 'ByArguments|TimeStops'`.
+[The measurements](costly-calls.md). Shown by `fletch-lab attack float-args float-values` and `go test ./internal/core/procedure -run 'ByArguments|TimeStops'`.
 
 ## Comparing a float with an integer was free, and so was encoding
 Starlark makes exact fractions of both. `1 in [5e-324] * 1000` in a loop made 814 MB of garbage in one call, and comparing a big
@@ -176,7 +176,7 @@ voters, and after 15 s is created anew if more than one is missing. Shown at c8d
 ## Under `pull`, with 100 proxies or more, such a backlog still took minutes
 Each shelf had one or two of its operations, so each gathering finished one or two. An operation that has starved for 5 s
 now gathers on the shelf of its first key's bucket, with the others. Letting a group of waiters lose its age with its oldest member
-was tried first, and made it worse ([journal](../journal/pull.md)). Shown at 19da637 by `fletch-lab sim --seed 59179`.
+was tried first, and made it worse ([journal](pull.md)). Shown at 19da637 by `fletch-lab sim --seed 59179`.
 
 ## A proxy with an old disk served by its old atlas for a moment
 It denied procedures that were deployed, and once honoured a revoked token. A proxy now takes no request until two others have
@@ -186,7 +186,7 @@ shown that their atlas is no newer. Found by `audit dev -faults first-disk`; sho
 Resolving stopped after 60 s, and never retried the writes that it had not reached. The final read began at once, while
 proxies still had some waiting. It takes seconds, so it saw a checkout in the cart and not in the counter, or the reverse.
 With hundreds of unknown writes on one object the checker's search also gave up. In two reproductions the accounts were off by
-exactly the seats of such checkouts, and with every write resolved the history checked clean ([journal](../journal/pull.md)).
+exactly the seats of such checkouts, and with every write resolved the history checked clean ([journal](pull.md)).
 Resolving now goes on until a round settles nothing, and then waits for stragglers. The checker and the accounts are unchanged.
 Shown at 92d56d3 by `fletch-lab run workloads/holder-loss.json --regions 10 --proxies 4 --scale 0.1 --placement pull --seconds 0.6`,
 and by `go test -C lab ./load -run Resolving`.
@@ -251,7 +251,7 @@ leave now gives up a voter after `Mourning`. Shown by `go test ./internal/core/n
 
 ## With syncs of over a second, no election ever ended
 A vote waits for its disk, and each candidate had gone on to the next term by then. Ballots that elect nobody now get longer. It
-is still slow when every disk is ([journal](../journal/failover.md)). Seen in seed 3000613 above; shown by
+is still slow when every disk is ([journal](failover.md)). Seen in seed 3000613 above; shown by
 `go test ./internal/core/replica -run SlowDisks`.
 
 ## A hub whose messages all came 2 s late stayed in the tree
@@ -263,7 +263,7 @@ A new holder did not know that it was hot, and let a light operation take it. Wa
 thousands of requests behind it. Shown by `go test -C test ./story -run KnowsWhatIsBusy`.
 
 ## A holder whose round trips outlasted a lease could be written, but not read
-It kept its quorum and never had a lease. No read needs a lease any more ([bug 8](../journal/bug-08-frozen-holder.md)). Shown by `go test -C test ./story -run TooSlowForLeases`.
+It kept its quorum and never had a lease. No read needs a lease any more ([bug 8](bug-08-frozen-holder.md)). Shown by `go test -C test ./story -run TooSlowForLeases`.
 
 ## A kernel short of threads passed for a failed disk
 io_uring cancels a write for which it cannot start a worker, and the proxy took that for its disk's answer and exited. Such a write
@@ -276,17 +276,17 @@ shown by `go test ./internal/core/node -run MayComeBack`.
 
 ## A handover dropped parcels, but passed their requests on
 The request then looked for its cart all the way back to its bucket, across oceans. In `churn.json` at 400 proxies a checkout in the
-second of a leave took 3.7 s (`reports/fleet/churn-400-shared.json.gz`), which we put down to this ([journal](../journal/failover.md)).
+second of a leave took 3.7 s (`reports/fleet/churn-400-shared.json.gz`), which we put down to this ([journal](failover.md)).
 Shown by `go test ./internal/core/node -run ParcelFollows`.
 
 ## A proxy that had just joined or restarted knew of no earlier failover
 A new leader announces itself once, so a newcomer went on sending to the dead holder, and found out by a timeout for each shelf. One
-hold took 3.1 s in `churn.json` (`reports/couriers/churn-40-before-1.json.gz`), which we put down to this ([journal](../journal/failover.md)).
+hold took 3.1 s in `churn.json` (`reports/couriers/churn-40-before-1.json.gz`), which we put down to this ([journal](failover.md)).
 A proxy that starts now asks two others which shelves are led away from home. Shown by `go test -C test ./story -run Newcomer`.
 
 ## Under `pull`, a rush on one object over 400 proxies took minutes to drain
 Each retry of a starving operation first asked for the object at its own proxy, and such wants stayed in the object's queue after their
-operations had gone. So it toured hundreds of empty shelves for each call at the one with the backlog ([journal](../journal/pull.md)).
+operations had gone. So it toured hundreds of empty shelves for each call at the one with the backlog ([journal](pull.md)).
 Shown at `4e04343` by `fletch-lab sim --seed 7101547`, and by `go test ./internal/core/exec/pull -run 'GivenUp|Starving'`.
 
 ## Under `pull`, operations on 16 keys kept a holder busy working out the same train
@@ -295,7 +295,7 @@ It was listed anew for each of its objects, and for each waiter that had left. S
 
 ## A handover to a proxy that had just died closed the shelf for 2.7 s
 The leader waited 1.5 s for the transferee and stepped down, and the others then waited for its silence. It now stands again as soon as the
-transferee is missed ([journal](../journal/leaving.md)). Seen in `reports/couriers/churn-40-3.json.gz`, and shown by
+transferee is missed ([journal](leaving.md)). Seen in `reports/couriers/churn-40-3.json.gz`, and shown by
 `go test ./internal/core/replica -run SuccessorHasDied`.
 
 ## A leave could scatter a sale's objects over the world
@@ -323,11 +323,11 @@ that waits for one of its objects. Shown by `go test ./internal/core/exec -run A
 
 ## A backlog drained too slowly through a shelf with little room for waiters
 Objects served only as many operations at a visit as there was room for, and a dropped request waited 0.8 s or more for its retry. A full shelf now still has room for
-a first window of each origin ([journal](../journal/low-thresholds.md)). Shown at 9136699 by seed 1690668148, and by `go test ./internal/core/exec -run AFullShelf`.
+a first window of each origin ([journal](low-thresholds.md)). Shown at 9136699 by seed 1690668148, and by `go test ./internal/core/exec -run AFullShelf`.
 
 ## Under `pull`, a backlog of wide operations split among shelves that took the objects from each other
 Starving operations met at the shelf of their most travelled object. Those that shared one object and had a dozen others so met at many shelves. They now meet at one shelf
-([journal](../journal/low-thresholds.md)). Shown at 9136699 by seed 1690674414, and by `go test ./internal/core/exec/pull -run MostOfThemNeed`.
+([journal](low-thresholds.md)). Shown at 9136699 by seed 1690674414, and by `go test ./internal/core/exec/pull -run MostOfThemNeed`.
 
 ## The simulator waited for a watcher at a proxy that had been removed
 The fault was the test's. A copy of a command to leave came 43 s late, during a handicap. The watcher was rightly told stale, but the simulated network, unlike the real one, does not tell
@@ -365,7 +365,7 @@ remembers its last 4,096 responses to commands. For its successors the atlas lis
 before those is dropped. Shown by `go test ./internal/core/node -run LateCopy`.
 
 ## A dict literal of colliding integers kept a procedure running for over a second
-Literal keys were not metered. Now only short strings go free ([journal](../journal/metering-procedures.md)). Shown by
+Literal keys were not metered. Now only short strings go free ([journal](metering-procedures.md)). Shown by
 `go test ./internal/core/procedure -run TestAttacksBySource/colliding_literals`.
 
 ## An argument with a very long name kept a procedure running for seconds
@@ -390,7 +390,7 @@ sales in a phase. Shown by `go test -C lab ./workload -run DemandAddsUp`.
 
 ## Over TLS, a short pause put the lab's generator seconds behind
 Every attempt that found no idle connection made one, and the handshakes kept it from reading the answers that would have freed some.
-[The measurements](../journal/load-generator.md). Shown by `go test -C lab ./rest -run ABurst`.
+[The measurements](load-generator.md). Shown by `go test -C lab ./rest -run ABurst`.
 
 ## A long round made requests miss their `Fletch-Timeout`
 Only the core kept the time, and a round of costly calls held it up for over a second. The request's own goroutine now gives
@@ -400,7 +400,7 @@ Shown on four cores by `bin/audit dev -rate 200 -faults rush -- --placement pull
 ## Small requests could fill every proxy's memory
 A writing txn keeps what it got in its receipt, and a call its result, so 450 bytes of request stored 4 MiB on five replicas for
 five minutes. Nothing bounded that, or stored objects either. A proxy now has a budget, and holders refuse what does not fit
-([journal](../journal/memory.md)). Shown by `fletch-lab attack large-receipts large-results fill-large`, and by
+([journal](memory.md)). Shown by `fletch-lab attack large-receipts large-results fill-large`, and by
 `go test -C test ./story -run 'LargeReceipts|AFollowerFills'`.
 
 ## Clients that never read their answers took gigabytes
@@ -409,7 +409,7 @@ answers now share an allowance, and holders space them out. Shown by `fletch-lab
 
 ## A crowd of new connections silenced all streams
 The streams' writer had one turn at the throttle, like each address that was connecting. Behind 20,000 handshakes it waited for all of them, which is 20 s. The streams'
-clients give up after 3 s, and would have joined the crowd. It now goes first, for half of the throttle's time ([journal](../journal/watches.md#under-attack)).
+clients give up after 3 s, and would have joined the crowd. It now goes first, for half of the throttle's time ([journal](watches.md#under-attack)).
 Shown by `go test ./internal/shell/api -run DoesNotSilence`.
 
 ## One shopper could fill the tree with made-up keys
@@ -450,13 +450,13 @@ Until then they fail, like those whose procedure is gone. Shown by `go test -C t
 An operation that was tried again under a new ID of the proxy's own got the whole timeout again. So did the command that registers an issuer, after its keys had been fetched.
 Each now gets what is left. Shown by `go test ./internal/shell/api -run WhatIsLeft`.
 The wait at the door of a full proxy came on top too, and could add about 425 ms. A request now waits there for half of its timeout at most, and the wait counts. Shown by `go test ./internal/shell/api -run WaitAtTheDoor`.
-[Bug 51](../journal/bug-51-timeout-not-kept.md) has the other waits that missed the timeout.
+[Bug 51](bug-51-timeout-not-kept.md) has the other waits that missed the timeout.
 
 # Found by workloads, faults and users that Fletch had not been built against
 
 ## A holder that had missed an atlas lost an acknowledged write
 It reconfigured its shelf back to voters that a newer atlas had let go, and those erased their replicas on the atlas's word. Plans now carry their
-versions into the log, and only a replica's own group can release it ([journal](../journal/changing-voters.md)).
+versions into the log, and only a replica's own group can release it ([journal](changing-voters.md)).
 Shown by `go test ./internal/core/replica -run 'AVoterDoesNotErase|AnAcknowledgedWrite'`.
 
 ## A late snapshot could make an erased replica a voter again
@@ -465,11 +465,11 @@ Shown by `go test ./internal/core/replica -run ALateSnapshot`.
 
 ## Losing one region of three, and then restarting a proxy, ended the atlas for good
 The restarted voter could not prove its disk, and `recover` needs the atlas. There are now `fletch confirm-disk`, `fletch recover-atlas` and
-`fletch safe-to-stop` ([journal](../journal/ways-back.md)). Shown by `go test -C test ./story -run RegionLossThenOneRestart`.
+`fletch safe-to-stop` ([journal](ways-back.md)). Shown by `go test -C test ./story -run RegionLossThenOneRestart`.
 
 ## Clocks that had run ahead left objects unwritable after their repair
 An object refused every ID up to the newest whose receipt it had dropped, and that was tomorrow. The mark now never passes a time that is known
-to have come ([journal](../journal/wrong-clocks.md)). Shown by `go test -C test ./story -run OnceClocksAreRepaired`.
+to have come ([journal](wrong-clocks.md)). Shown by `go test -C test ./story -run OnceClocksAreRepaired`.
 
 ## An ID dated ahead ran twice across a recovery
 The recovery shut out IDs up to its own time, though the lost shelf could have run IDs up to two minutes later. Holders now run none more
@@ -481,7 +481,7 @@ Shown by `go test -C test ./story -run ARetryAfterADeploy`.
 
 ## A majority that was only cut off went on serving after its shelf was recovered
 Nothing stopped it. A holder that misses a voter now needs a permit from outside, which a recovery ends and waits out
-([journal](../journal/fencing-a-recovery.md)). Shown by `go test ./internal/sim -run AMajorityThatIsCutOff`.
+([journal](fencing-a-recovery.md)). Shown by `go test ./internal/sim -run AMajorityThatIsCutOff`.
 
 ## A delayed leave, drain or join evicted a new proxy of the same name
 Commands name proxies, and a name outlives a disk. A command now spares any proxy that joined after it was asked, and the atlas remembers all
@@ -493,7 +493,7 @@ The answer now waits until each has it on disk. Shown by `go test ./internal/cor
 
 ## A shelf over 2 GiB could never be rebuilt
 Its snapshot was one message, and a frame has 31 bits for its length. Both ends also held all of the encoding beside the state, and
-the receiver decoded it on the core's thread. Snapshots are now streamed ([journal](../journal/memory.md#snapshots)). Shown by
+the receiver decoded it on the core's thread. Snapshots are now streamed ([journal](memory.md#snapshots)). Shown by
 `go test ./internal/shell/transport -run LargerThanAnyFrame`, and with 20 GiB of memory by `go test -C test ./e2e -run LargeShelf -shelf 2200 -timeout 30m`.
 
 ## Large uploads from every proxy swamped one holder
@@ -505,19 +505,19 @@ A link drops what is beyond 16 MiB, heartbeats too. The shelf now keeps 8 MiB on
 
 ## `recover-atlas` could undo a command that the old group acknowledged meanwhile
 Voters that had answered "no leader" could still elect one. They are now frozen before their last answer
-([journal](../journal/ways-back.md#an-answer-has-to-be-a-promise)). Shown by `go test -C test ./story -run DecidesMeanwhile`.
+([journal](ways-back.md#an-answer-has-to-be-a-promise)). Shown by `go test -C test ./story -run DecidesMeanwhile`.
 
 ## `recover-atlas` left a shelf that had only been proposed stranded for good
 It called every new shelf open, in case a lost version had. But voters found only a shelf that is new, so this one never had a replica.
 Shown by `go test -C test ./story -run OnlyProposed`.
 
 ## In the lab, operations on a stranded shelf delayed all others
-They held all of a generator's connections. They now yield ([journal](../journal/stuck-operations.md)). Shown by
+They held all of a generator's connections. They now yield ([journal](stuck-operations.md)). Shown by
 `go test -C lab ./load -run StuckOperations`.
 
 ## Health checks without a token caused elections
 Nothing paced a request that does not wait for the core, so a flood of any such kept the core from its processor. They now wait their turn
-([journal](../journal/floods.md)). Shown by `fletch-lab attack healthz unauthorized metrics handshakes`, and by `go test ./internal/shell/api -run AllOtherWork`.
+([journal](floods.md)). Shown by `fletch-lab attack healthz unauthorized metrics handshakes`, and by `go test ./internal/shell/api -run AllOtherWork`.
 
 ## Eight stalled uploads blocked every large body
 Room was taken for the length that was announced, and any token could have all of it. So it was with connections. Shown by
@@ -525,7 +525,7 @@ Room was taken for the length that was announced, and any token could have all o
 
 ## Every page of a listing sorted every name
 With two million objects that caused dozens of elections, and the token that the documents gave Prometheus was enough. Directory entries are now kept in order,
-and Prometheus gets the scope `monitor` ([journal](../journal/listing.md)). Shown by `fletch-lab attack listing --size 2000000 --memory 2048`.
+and Prometheus gets the scope `monitor` ([journal](listing.md)). Shown by `fletch-lab attack listing --size 2000000 --memory 2048`.
 
 ## A listing by an old atlas left out a new region's keys
 The proxy did not know that those buckets existed. Each page now asks the atlas's leader for its version. Shown by
@@ -536,7 +536,7 @@ The data folder was synced, but not its entry in the folder above. All folders a
 
 ## A flipped bit near the log's end dropped synced writes without a word
 Pebble took it for a torn write. The store now looks for a later record itself, and refuses to start if there is one
-([journal](../journal/disk.md#damage-near-the-logs-end)). Shown by `go test ./internal/shell/raftlog -run DamageBeforeTheLastWrite`.
+([journal](disk.md#damage-near-the-logs-end)). Shown by `go test ./internal/shell/raftlog -run DamageBeforeTheLastWrite`.
 
 ## Late messages made a proxy call a good ID invalid
 They made its peers' clocks seem slow. A 400 now needs the word of a shelf that the proxy leads, whose followers' answers it can date. Otherwise the
@@ -556,11 +556,11 @@ Shown by `go test ./internal/core/shelf -run StopsAtAChange`.
 
 ## The checker gave up on right histories with a hundred unknown outcomes
 It let an unanswered checkout take a version that an answered one had made, and ended `undecided`
-([journal](../journal/unknown-outcomes.md)). Shown by `go test -C lab ./invariants -run ABadDayPasses`.
+([journal](unknown-outcomes.md)). Shown by `go test -C lab ./invariants -run ABadDayPasses`.
 
 ## A rolling deploy collapsed a cluster of 400 proxies
 Each leave retired a shelf, each retired shelf added 9 kB to the atlas, and every version was sent whole
-([journal](../journal/rolling-deploys.md)). Shown by `fletch-lab sim --workload workloads/rolling-deploy.json --no-check --slowdown 1.4`.
+([journal](rolling-deploys.md)). Shown by `fletch-lab sim --workload workloads/rolling-deploy.json --no-check --slowdown 1.4`.
 
 ## A touring object went on visiting shelves that had long given up
 A want that had chased its object for seconds got three more on arrival. Its life now counts from when it was sent. Three seeds of
@@ -576,7 +576,7 @@ Shown by `go test ./internal/dev -run NoOutgoingConnection`.
 
 ## Making huge pages held up a proxy whose heap grew
 It took a third of the CPU, and no collection could start meanwhile. It is now paced, and apart from collections
-([journal](../journal/memory.md#on-rented-machines)). Shown by `fletch-lab attack large-overwrites many-names` on a virtual machine of eight cores.
+([journal](memory.md#on-rented-machines)). Shown by `fletch-lab attack large-overwrites many-names` on a virtual machine of eight cores.
 
 ## A waiting request kept ten times the memory of its body
 Its JSON decoder still had an index of the body's names. Shown by `go test ./internal/shell/api -run AWaitingRequestKeeps`.
@@ -586,7 +586,7 @@ A few prompt syncs were enough, and small writes then waited for the next slow o
 `go test ./internal/core/budget -run RecoverGradually`.
 
 ## The lab's attacker delayed the neighbour that it was measured by
-They shared a process, and so a scheduler ([journal](../journal/floods.md#on-rented-machines)). Shown by `fletch-lab attack healthz-crowd` at 1c7f7c2, in some runs.
+They shared a process, and so a scheduler ([journal](floods.md#on-rented-machines)). Shown by `fletch-lab attack healthz-crowd` at 1c7f7c2, in some runs.
 
 ## Healthy objects moved to a shelf that could not serve
 A shelf that waits for a stranded partner has a leader, so it is not called stranded. Busy objects from other regions met there if it was the
@@ -599,7 +599,7 @@ no other closed gate now go first. Under `pull` all operations share their origi
 Shown by `go test -C test ./story -run HealthyOnesGate`.
 
 ## A holder that was slow but alive kept its shelves, and a flapping region got them back for each cut
-Only a slow disk made a leader hand over ([journal](../journal/fitness.md)). Shown by
+Only a slow disk made a leader hand over ([journal](fitness.md)). Shown by
 `go test -C test ./story -run 'ThatStutters|ASlowRegion|ThatFlaps'`.
 
 ## A region that was slow for some seconds seemed to have moved
@@ -622,19 +622,19 @@ that stops for a moment would show them. The least is now taken of medians of fi
 
 ## A full proxy collected its whole region's backlog
 Requests for a stranded shelf waited 10 s each, until their origin had no room. It then answered everything with 429, which tells clients to
-stay. Such requests now end within a second, and a full proxy says 503 ([journal](../journal/failing-fast.md)).
+stay. Such requests now end within a second, and a full proxy says 503 ([journal](failing-fast.md)).
 Shown by `go test -C test ./story -run 'OnAStrandedShelf|AFullProxy'`.
 
 ## The backlog of a failover fed itself
 A busy shelf's new holder got each operation many times, and reads that it only had to forward waited behind them for seconds
-([journal](../journal/failing-fast.md)). Shown by `go test -C test ./story -run 'ASilentHolder|PassesThrough'`, and at full size by
+([journal](failing-fast.md)). Shown by `go test -C test ./story -run 'ASilentHolder|PassesThrough'`, and at full size by
 `fletch-lab sim --workload workloads/flapping-region.json --slowdown 1.4 --no-check --until 66s`.
 
 ## The throttle of a hot object swung, and kept carts abroad for half a second
 Its credit rose and fell by fixed steps, faster than their effect could be seen. Shown by `go test ./internal/core/exec/access -run StaysBusy`.
 
 ## A leader that was far behind with its input could not hand over
-It waited for an acknowledgement that lay in its sockets, until the handover timed out ([journal](../journal/fitness.md#what-only-400-proxies-showed)).
+It waited for an acknowledgement that lay in its sockets, until the handover timed out ([journal](fitness.md#what-only-400-proxies-showed)).
 Shown by `go test ./internal/core/replica -run HearsAcknowledgementsLate`.
 
 ## A proxy with only empty replicas never counted as full
@@ -650,18 +650,18 @@ The library had a limit of its own, and counted connections that had been evicte
 Shown on busy cores by `go test -race ./internal/shell/api -run AFloodOfConnections -count 150`.
 
 ## One caller's cheap calls filled every round, and a neighbour's waited behind thousands
-What did not fit into a round was postponed, whoever had sent it. A full round now has a little [overtime](../journal/costly-calls.md#overtime) for each caller.
+What did not fit into a round was postponed, whoever had sent it. A full round now has a little [overtime](costly-calls.md#overtime) for each caller.
 Shown by `fletch-lab attack almost-costly --size 4000` and `go test -C test ./story -run AnotherCallerPasses`.
 
 ## In the lab, one hanging region used up its generator's connections
-Generators were dealt whole regions, and three healthy regions waited behind the busiest. Each now has a part of every region ([journal](../journal/dealing-the-load.md)).
+Generators were dealt whole regions, and three healthy regions waited behind the busiest. Each now has a part of every region ([journal](dealing-the-load.md)).
 Shown by `held_back` in `fletch-lab node workloads/flapping-region.json` at 400 proxies, at 2432beb.
 
 ## After a failover, parcels from the old leader's outbox took an extra round trip
 The new leader probed each long lane with its last parcel, as it would a silent taker. Shown by `go test -C test ./story -run WholeOutbox`.
 
 ## A run of over five minutes could not learn the outcomes of its early writes
-The lab asked for them after the play, when their receipts had expired, and the checker had to guess. It now asks in time ([journal](../journal/unknown-outcomes.md#asking-in-time)).
+The lab asked for them after the play, when their receipts had expired, and the checker had to guess. It now asks in time ([journal](unknown-outcomes.md#asking-in-time)).
 Shown by `go test -C lab ./load -run LostAnswers`.
 
 ## An object followed its user to a shelf that its holder could not reach
@@ -674,7 +674,7 @@ The request was sent again 0.8 s later. We found this by reading, in search of a
 Its checkout waited 0.7 s for the want to be repeated. Shown by `go test ./internal/core/exec/adaptive -run Overtakes`.
 
 ## A starved proxy offered to relay again, and its throttle bound its successor
-See [the journal](../journal/fitness.md#the-second-look-at-400-proxies-and-a-slower-machine). Shown by `go test ./internal/core/node -run HearsNothingForASecond`
+See [the journal](fitness.md#the-second-look-at-400-proxies-and-a-slower-machine). Shown by `go test ./internal/core/node -run HearsNothingForASecond`
 and `go test ./internal/core/origin -run SentMoreThanTheLast`.
 
 ## A failover past a dead successor ended attempts that were about to be answered
@@ -682,17 +682,17 @@ Its voters reported an outage after a second, though a majority was there to ele
 Shown by `go test -C test ./story -run PastADeadSuccessor`.
 ## The documented storefront token bought ten seats for ten cents
 It could call every procedure, and so `shop.reprice`. A checkout could also leave out the price book and pay the face price, or name a cart whose value
-said that it was a price book. Tokens can now be limited to named procedures, and the shop goes by keys ([journal](../journal/callers.md)).
+said that it was a price book. Tokens can now be limited to named procedures, and the shop goes by keys ([journal](callers.md)).
 Shown by `go test ./examples/shop -run NoChoiceOfKeys` and `go test -C test ./e2e -run HostileShopper`.
 ## A follow-up that was put off while the clocks were ahead waited for as long as they had been wrong
 The pause was dated by the wall clocks. It now goes by the monotonic clock. The simulator found it in 2 of 400 seeds.
 Shown by `go test ./internal/core/followup -run PauseDoesNotOutlast`.
 
 ## A wave of follow-ups from many shelves kept one holder 0.6 s behind
-Each shelf went back to its full window whenever the holder's credits lapsed ([journal](../journal/follow-ups.md#a-wave)). Shown by `go test ./internal/core/followup -run SlowsDown`.
+Each shelf went back to its full window whenever the holder's credits lapsed ([journal](follow-ups.md#a-wave)). Shown by `go test ./internal/core/followup -run SlowsDown`.
 ## A follow-up ran 57 s early, or a day late, though most clocks were right
 A shelf's time was the median of the voters that its leader had just heard, so a wrong minority decided while right ones were silent. A proxy's own estimate, for IDs, tokens and
-certificates, had the same flaw ([journal](../journal/wrong-clocks.md#a-minority-of-wrong-clocks-while-others-are-silent)).
+certificates, had the same flaw ([journal](wrong-clocks.md#a-minority-of-wrong-clocks-while-others-are-silent)).
 Shown by `go test -C test ./story -run 'NotEarly|ShelfsTime|ClustersTime'`. The simulator's new fault `wrong-minority` finds it in 4 of 63 seeds that draw it, if the cure is taken out.
 
 ## Wrong clocks that crept away took a shelf's time along
@@ -713,24 +713,24 @@ Shown by `go test -C test ./story -run OlderCode`.
 
 ## A shelf without a bucket of its region had room for only 256 follow-ups on a key
 It could make no stubs, so the operation's first object carried them all. That object then barred further ones on any shelf. Every shelf now has a bucket, and uses any
-([journal](../journal/follow-ups.md)). Shown by `go test -C test ./story -run WithoutBuckets`.
+([journal](follow-ups.md)). Shown by `go test -C test ./story -run WithoutBuckets`.
 
 ## A shopper whose clock was a minute fast could buy nothing
 Her browser dated each operation ID, and the cluster refused them all. The client now takes the time from the proxies' answers
-([journal](../journal/storefront.md#a-shoppers-clock)). Shown by `go test -C lab ./browser -run Storefront`.
+([journal](storefront.md#a-shoppers-clock)). Shown by `go test -C lab ./browser -run Storefront`.
 
 ## Every allotment of a sale was born beside its block
 An object that a follow-up created got its home at the follow-up's origin, and after a first fix still did if a buyer had left a stub for it. Shown by `go test ./internal/core/followup -run BornInTheRegion`.
 
 ## A sale with allotments collapsed as it sold out, if its holder was short of time
 Buyers asked again while they waited for seats that only follow-ups could bring back, and the follow-ups gave way to the buyers
-([journal](../journal/allotments.md#the-collapse)). Shown by `fletch-lab sim --workload workloads/sell-out.json --proxies 3 --scale 0.1 --shop allotted --slowdown 1.6`.
+([journal](allotments.md#the-collapse)). Shown by `fletch-lab sim --workload workloads/sell-out.json --proxies 3 --scale 0.1 --shop allotted --slowdown 1.6`.
 
 ## A refill could take a quiet block across the ocean and back, for nothing
 A shelf that the follow-up's carrier had passed made an attempt of its own, which met the block after the run and took it along to find the carrier.
 Shown by `go test ./library/allot -run RefillsMove`.
 ## One stranded shelf, or one voter out of touch, ended every slow attempt in the cluster
-For as long as it lasted, no read of over 1.2 s could succeed on any object ([journal](../journal/outages.md#sparing-the-bystanders)).
+For as long as it lasted, no read of over 1.2 s could succeed on any object ([journal](outages.md#sparing-the-bystanders)).
 Shown by `go test -C test ./story -run SlowAttempt`.
 
 ## A read could miss an operation whose follow-up had already been seen to run
@@ -741,7 +741,7 @@ committed. The stub was not in the maker's dependency set, so reads did not wait
 Each gave them up, since it could not finish, and asked for them again at once. Under `pull` that made ten times the usual number of moves.
 Shown by `go test -C test ./story -run FightOver`.
 ## After a short fault, baskets could stay slow for good, on idle processors
-Busy objects that were needed together kept being lent between two regions ([journal](../journal/the-centre.md#a-collapse-with-idle-processors)).
+Busy objects that were needed together kept being lent between two regions ([journal](the-centre.md#a-collapse-with-idle-processors)).
 Shown at 84ec94b by `fletch-lab sim --workload draw:1175:45 --regions 10 --proxies 4 --scale 0.1`, and by `go test ./internal/core/exec/adaptive -run 'LateOne|StillGathering'`.
 ## A deposed holder left its own clients waiting
 It heard of its successor while it still led, so the retries that this set off went to its own draft again, and nothing sent them on when it stepped down. They waited up to
@@ -758,13 +758,13 @@ The block then said "try again" for ever. It now lends only to regions that have
 The block had been closed and opened again meanwhile, and answered for a region that it no longer listed. Its buyers then heard "try again" for ever.
 Shown by `fletch-lab sim --seed 7350057 --buyers 150`, and `go test ./library/allot -run AnOldRequest`.
 ## Contested objects piled up at the centre until it served few of them
-Nothing ever stopped them coming ([journal](../journal/the-centre.md#when-the-centre-is-full)). Shown by `go test ./internal/core/exec/adaptive -run FullCentre`, and by
+Nothing ever stopped them coming ([journal](the-centre.md#when-the-centre-is-full)). Shown by `go test ./internal/core/exec/adaptive -run FullCentre`, and by
 `fletch-lab sim --workload lab/plans/full-centre.json --no-check --regions 20 --proxies 5 --scale 0.35`.
 ## A deploy with a typo looked like "sold out", and an empty file could replace a live module
-No log, metric or alert told a procedure's errors from its rejections ([journal](../journal/bad-deploys.md)).
+No log, metric or alert told a procedure's errors from its rejections ([journal](bad-deploys.md)).
 Shown by `go test -C test ./e2e -run ADeployWithATypo`.
 ## Retrying or dropping a follow-up left no line in the log
-Each handler wrote its own, and these did not. The router now writes it ([journal](../journal/lost-tokens.md)).
+Each handler wrote its own, and these did not. The router now writes it ([journal](lost-tokens.md)).
 Shown by `go test ./internal/shell/api -run EveryActOfAnAdmin`.
 
 ## The simulator's sale overwrote objects that a late call still needed
@@ -773,20 +773,20 @@ A checkout that its buyer had given up on ran 39 s later, as it may, on a copy o
 ## A module without a source in a backup would have stopped the leader of the atlas
 Restores and the removal of modules were written side by side, and an empty source came to mean a removal. Found by the linter, as an error that nobody checked. Shown by `go test ./internal/shell/api -run RestoreReplaces`.
 ## A shelf whose load starved its holder went round all its voters, unthrottled
-Each new leader began without a throttle, was starved in turn, and handed over ([journal](../journal/fitness.md#a-hot-potato)).
+Each new leader began without a throttle, was starved in turn, and handed over ([journal](fitness.md#a-hot-potato)).
 Shown by `go test -C test ./story -run 'StarvedToo|SuccessorThatWaits'`, and at 1b81961 by `overload` on machines whose hosts took half of their time.
 ## A watch that was read slowly stayed live, however far behind it was
-The client's socket holds hundreds of states, and reading them was no silence. Heartbeats now carry a time ([journal](../journal/watches.md#a-reader-that-is-behind)).
+The client's socket holds hundreds of states, and reading them was no silence. Heartbeats now carry a time ([journal](watches.md#a-reader-that-is-behind)).
 Shown by `go test -C client . -run AWatchGoesOn`.
 ## The lab's watchers hung up before the last write, and blamed the cluster
 They left 3 s after their own generator had finished, with states unread, and while a later generator was still writing. Shown by `go test -C lab ./watchers -run Starved`.
 ## Thousands of ordinary clients starved a proxy's peers
-Every packet and every sync waited behind all the clients that were ready, which caused elections ([journal](../journal/peers-first.md)).
+Every packet and every sync waited behind all the clients that were ready, which caused elections ([journal](peers-first.md)).
 Shown by `fletch-lab attack reads-crowd`.
 
 ## A proxy ran on two processors for many seconds after its heap had grown
 The one that was borrowed for enlarging pages was kept through the rests in between. Shown by the CPU of an operation in
-`fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.1 --seconds 0.4` ([journal](../journal/hot-holder.md#what-peak-costs)).
+`fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.1 --seconds 0.4` ([journal](hot-holder.md#what-peak-costs)).
 
 ## A holder could lag for over a second before it began to throttle a rush
 It waited for the object's rate, which has a memory of two seconds, and work that was lined up for the helper did not count as waiting.
@@ -822,7 +822,7 @@ Shown by `go test ./internal/core/backup -run NoDeploy`.
 ## A new shelf that lost two voters was stranded if a third had never heard its leader
 A first voter started unsure, like a replica that has restarted, and two sure voters and an unsure one elect nobody. A shelf can open without one first voter: after 15 s, or because
 a recovery of the atlas cannot rule out that it had opened. The atlas now names the processes that were running when it planned the shelf, and those start sure
-([journal](../journal/rejoining.md#first-voters)). Found by `fletch-lab sim --seed 910046` at 8ec8cff, and shown by `go test ./internal/core/replica -run NeverHeardItsLeader`.
+([journal](rejoining.md#first-voters)). Found by `fletch-lab sim --seed 910046` at 8ec8cff, and shown by `go test ./internal/core/replica -run NeverHeardItsLeader`.
 
 ## The lab excused a proxy that fell silent while it owed a write
 Watchers waited for a heartbeat before they left, so they stayed until the write came or they turned stale. They now leave after 3 s if their socket has been empty for a second.
@@ -845,11 +845,11 @@ Packed objects and archived receipts were read by hand, by code that stopped at 
 Such a struct now goes to its generated decoder. Shown by `make upgrade`.
 
 ## A busy region that turned slow could collapse its neighbours
-No answer was wrong, but up to three operations in ten went unanswered for as long as the load lasted. It took machines with little to spare ([journal](../journal/a-saturated-holder.md#on-real-machines)). The next entry was one cause.
-With admission, `flapping-region` recovered at 400 proxies, in its one run ([journal](../journal/keeping-up.md#where-it-stands)).
+No answer was wrong, but up to three operations in ten went unanswered for as long as the load lasted. It took machines with little to spare ([journal](a-saturated-holder.md#on-real-machines)). The next entry was one cause.
+With admission, `flapping-region` recovered at 400 proxies, in its one run ([journal](keeping-up.md#where-it-stands)).
 
 ## Wants and parcels crowded out a saturated holder's operations
-Wants and parcels waited in a saturated holder's queue, were repeated, and in the end were all that it worked on. [The journal](../journal/a-saturated-holder.md) has the other causes.
+Wants and parcels waited in a saturated holder's queue, were repeated, and in the end were all that it worked on. [The journal](a-saturated-holder.md) has the other causes.
 Shown by `fletch-lab sim --workload lab/plans/slow-region.json --regions 6 --scale 0.15 --rate 43000 --cores 16 --slowdown 2.5 --seed 2 --no-check` at adef2c8.
 
 ## The shelf of a dead proxy could go round its voters, starving each
@@ -870,11 +870,11 @@ One that was absent was not waited for, so five copies could become one. Found b
 It chose by its own clock, by which its current certificate had ended. It now goes by the cluster's. Found by reading. Shown by `go test ./internal/shell/pki -run FastClock`.
 ## A busy lane never caught up after a short fault
 A taker drops the express parcels that follow a gap, and its giver sent only 512 again in each 0.4 s. A lane with more traffic than that fell behind for good.
-Each confirmation now lets more parcels go, and no timer does while the taker makes progress ([journal](../journal/catching-up.md)). Shown by `go test -C test ./story -run BusyLaneCatchesUp`.
+Each confirmation now lets more parcels go, and no timer does while the taker makes progress ([journal](catching-up.md)). Shown by `go test -C test ./story -run BusyLaneCatchesUp`.
 
 ## An operation could run twice, with no fault
 Only committed receipts could be spilled, and the leader inferred which those were. After a late follow-up's receipt had expired, it took a new one for committed, and a duplicate found none.
-A leader now keeps all that it spills until the spill commits ([journal](../journal/receipts.md#spilling-receipts-that-have-not-committed)). Shown by `go test -C test ./story -run UncommittedReceipt`.
+A leader now keeps all that it spills until the spill commits ([journal](receipts.md#spilling-receipts-that-have-not-committed)). Shown by `go test -C test ./story -run UncommittedReceipt`.
 
 ## An object that was always lent never spilled its receipts
 It was never committed on the shelf where its operations ran, so a cart of one byte travelled in 19 MB. The cure is the same. Shown by `go test -C test ./story -run TravellersParcels`.
@@ -893,31 +893,31 @@ A partnership now begins only with a real give, to a shelf that answers. Shown b
 
 ## Nothing named the cause when a restart after a region's loss stopped every shelf
 `fletch status` exited with 0, `/readyz` said 200, and `safe-to-stop` had left out the shelves that needed the atlas for their permits. They went by an atlas that had no leader, and by one proxy's
-own groups. They now share [one diagnosis](../journal/naming-the-outage.md), which asks the voters. Shown by `go test -C test ./e2e -run StatusPrints` and `go test -C test ./story -run ForetoldNamedAndCured`.
+own groups. They now share [one diagnosis](naming-the-outage.md), which asks the voters. Shown by `go test -C test ./e2e -run StatusPrints` and `go test -C test ./story -run ForetoldNamedAndCured`.
 
 ## A few hundred accounts could lock everybody out of a proxy
 The limits were for each account, and added up. A connection that had once shown a JWT was never closed while `/healthz` kept it awake, even after its issuer was removed, and
-a proxy whose streams were full refused every new one. Now whoever has most gives way ([journal](../journal/giving-way.md)).
+a proxy whose streams were full refused every new one. Now whoever has most gives way ([journal](giving-way.md)).
 Shown by `fletch-lab attack crowd-connections crowd-streams --memory 512 --size 300`, and by `go test ./internal/shell/api -run 'ACrowds|TokensAreRevoked'`.
 
 ## Health checks from 600 addresses delayed new connections by 200 ms
-They use up the throttle, and a newcomer waited behind all of them at each of five steps. One turn now covers a request, and callers that have had few go first ([journal](../journal/fair-shares.md#a-newcomer-at-the-throttle)).
+They use up the throttle, and a newcomer waited behind all of them at each of five steps. One turn now covers a request, and callers that have had few go first ([journal](fair-shares.md#a-newcomer-at-the-throttle)).
 Shown by `fletch-lab attack crowd-connections crowd-strangers`, and by `go test ./internal/shell/api -run 'AsksForLittle|ATurnCovers'`.
 
 ## Watches of made-up keys cost a user nothing
-300 accounts that kept watching new ones took three times the processor time that their rates could buy in reads. Absent keys now count against the rate ([journal](../journal/fair-shares.md#made-up-keys)).
+300 accounts that kept watching new ones took three times the processor time that their rates could buy in reads. Absent keys now count against the rate ([journal](fair-shares.md#made-up-keys)).
 Shown by `fletch-lab attack crowd-fleeting-watches`, and by `go test ./internal/shell/api -run WatchingAbsentKeys`.
 
 ## A user could go first by backdating her operation ID
-Operations that wait for an object go by age, and that was the ID's date. A user's is now that of her attempt's arrival ([journal](../journal/fair-shares.md#false-dates)).
+Operations that wait for an object go by age, and that was the ID's date. A user's is now that of her attempt's arrival ([journal](fair-shares.md#false-dates)).
 Shown by `go test -C test ./story -run Backdating`.
 
 ## Large args cost a user no more than small ones
-300 accounts within their rates could keep a holder parsing, and others' calls waited up to 0.9 s. Args now count against the rate ([journal](../journal/fair-shares.md#dear-args)).
+300 accounts within their rates could keep a holder parsing, and others' calls waited up to 0.9 s. Args now count against the rate ([journal](fair-shares.md#dear-args)).
 Shown by `fletch-lab attack crowd-args crowd-small-args`, and by `go test ./internal/shell/api -run LargeArgs`.
 
 ## Not fixed: a crowd that begins with large args delays newcomers for a second
-Each account may use five seconds of its rate at once. While 300 do, a new connection's first read takes 100 to 200 ms. Nothing fails ([journal](../journal/fair-shares.md#dear-args)).
+Each account may use five seconds of its rate at once. While 300 do, a new connection's first read takes 100 to 200 ms. Nothing fails ([journal](fair-shares.md#dear-args)).
 Shown by `fletch-lab attack crowd-args crowd-small-args`.
 
 ## Quiet streams delayed the news of all others
@@ -932,7 +932,7 @@ to be repeated. Shown by `go test ./internal/core/exec/adaptive -run WithdrawalE
 Only operations that ran on its shelf could set it moving, and none did. Shown by `go test ./internal/core/exec/adaptive -run BorrowedByItsOwnRegion`.
 
 ## Not fixed: a sale that shares baskets with an overloaded one shares its backlog
-Both end up on one holder, which stays full while the refused shoppers retry. No answer is wrong, but checkouts still take seconds 10 s after the rush ([journal](../journal/going-home.md#what-is-left)).
+Both end up on one holder, which stays full while the refused shoppers retry. No answer is wrong, but checkouts still take seconds 10 s after the rush ([journal](going-home.md#what-is-left)).
 Shown by `fletch-lab draw --seed 20057 --seconds 45`, played with `fletch-lab sim --workload FILE --regions 10 --proxies 4 --scale 0.1 --no-check`.
 
 ## A hot object that migrated to its queued visits was carried back by them
@@ -944,7 +944,7 @@ Names became labels unchecked, if their call got an outcome. Found by fuzzing, w
 
 ## One stored value made every later backup unrestorable
 A value could be nested as deep as the parser allows, and a backup's line adds a level. `fletch backup` never read what it wrote. Values may now be nested 200 deep, and a backup is checked by the restore's own code
-while it is written ([journal](../journal/backups.md#whatever-is-backed-up-must-restore)). Shown by `go test ./internal/shell/backup -run ARestoreWouldRefuse`.
+while it is written ([journal](backups.md#whatever-is-backed-up-must-restore)). Shown by `go test ./internal/shell/backup -run ARestoreWouldRefuse`.
 
 ## A cluster could hold other things that a restore refused, or a client could not read
 They were a setup of over 8 MiB, a module that is not UTF-8 or that compiles too slowly on the new machines, and an import that used up all regions or versions. Python's client failed on an integer of over 4,300 digits.
@@ -952,7 +952,7 @@ Found by reading. Shown by `go test ./internal/shell/... -run 'SetupStopsGrowing
 
 ## A backup was not one instant
 Its markers had to be within about 10 ms of each other, and a leader whose term began after the cut served for a round before it marked. A leader now marks first, and then proposes nothing for 200 ms
-([journal](../journal/backups.md#it-was-not-one-instant)). Seen in `reports/busy-hosts/backup-400-2.json.gz`, and shown by `go test ./internal/core/backup -run 'ThoughClocksDiffer|TermBeginsAfterTheCut'`.
+([journal](backups.md#it-was-not-one-instant)). Seen in `reports/busy-hosts/backup-400-2.json.gz`, and shown by `go test ./internal/core/backup -run 'ThoughClocksDiffer|TermBeginsAfterTheCut'`.
 
 ## An allotted sale could not call its seats back while one replica was three quarters full
 From 70%, writes that add over 4 KiB are refused, and so was the follow-up that sends a grant to each of five regions. Small checkouts went on until the block was empty, and 95 of
@@ -978,15 +978,15 @@ It now fetches Node 22 into `bin/` if the machine's is too old. Shown by `make c
 
 ## One shopper could take an event from its buyers
 Each of her calls counted as demand for every key that it named, also if it was rejected. So 76 checkouts a second of 13 blocks outweighed 200 of one. No answer was wrong.
-Users now count by heads, and their rejected calls have no say ([journal](../journal/valid-accounts.md)). Shown by `go test -C test ./story -run StaysWithItsBuyers` and `fletch-lab attack sale-rejected`.
+Users now count by heads, and their rejected calls have no say ([journal](valid-accounts.md)). Shown by `go test -C test ./story -run StaysWithItsBuyers` and `fletch-lab attack sale-rejected`.
 
 ## A crowd within its rates could fill memory with receipts
-A failed call cost its caller no more than a good one, and left a larger receipt. Once memory was short, everybody was refused alike ([journal](../journal/valid-accounts.md)).
+A failed call cost its caller no more than a good one, and left a larger receipt. Once memory was short, everybody was refused alike ([journal](valid-accounts.md)).
 Shown by `go test -C test ./story -run HoldMostReceipts` and `fletch-lab attack crowd-failures crowd-receipts`.
 
 ## The lab blamed a watcher for a network that stalled
 It hung up once a watcher's socket was empty 3 s after the last write, though a proxy has 2 s to write and its client 3 s more to notice a silence. It now reads on, and goes by when the
-heartbeats were written ([journal](../journal/watches.md#a-stream-that-stalls-at-the-end)). Shown by `go test -C lab ./watchers -run AStalledNetwork`.
+heartbeats were written ([journal](watches.md#a-stream-that-stalls-at-the-end)). Shown by `go test -C lab ./watchers -run AStalledNetwork`.
 
 ## A full window put prompt follow-ups off for ten seconds at a time
 No answer was wrong. Shown by `bin/fletch-lab sim --seed 4758 --seeds 1`, whose window is 3.
@@ -997,7 +997,7 @@ Objects spent over ten seconds in an outbox, so the operations that wanted them 
 Shown by `go test ./internal/core/custody -run NoMoreUntil`, and by `fletch-lab sim --seed 1799342319` at 8875be4.
 
 ## Clients that were told to wait the same second all returned together
-Their jitter began at 25 ms, though `Retry-After` is in whole seconds. It is now a second ([journal](../journal/clients-under-overload.md)). No answer was wrong.
+Their jitter began at 25 ms, though `Retry-After` is in whole seconds. It is now a second ([journal](clients-under-overload.md)). No answer was wrong.
 Shown by `go test -C client -run ReturnsAtItsTurn` and `make clients`.
 
 ## Proxies that were only full took themselves for unfit, and passed their shelves round
@@ -1056,7 +1056,7 @@ Now only `/readyz` and `fletch_ready` follow it, and such a client sends `Fletch
 
 ## Refusals could crowd out a holder's queued work
 A round took on a fixed number of writes, however long the refusals of its own proxy's clients made it. With that number lowered to 3, a holder did 60 writes a second, and a rush outlasted the 90 s that a seed allows.
-No answer was wrong. A round now has at least as much room as the last spent on refusals ([journal](../journal/low-thresholds.md)). Shown by `go test ./internal/sim -run RefusalsDoNotCrowd`,
+No answer was wrong. A round now has at least as much room as the last spent on refusals ([journal](low-thresholds.md)). Shown by `go test ./internal/sim -run RefusalsDoNotCrowd`,
 and at 8875be4 by `bin/fletch-lab sim --seed 1799324008 --seeds 1`, and seeds 1799327076 and 1799348217.
 
 ## The simulator told a busy proxy that it had been stopped
@@ -1072,19 +1072,19 @@ request never gets to its caller's overtime. Shown by the test of 11ec958.
 ## A long listing could time out for ever
 No answer was wrong. A page sends all its reads at once, and failed if any was unanswered, so the client's next try began again from nothing. With lowered thresholds a holder had room for 20 reads
 at once and dropped the rest. A page had time for three tries, and about 100 of its keys were on that holder. Priority played no part. A page now ends before the first key that could not be read, and fails
-only if that is its first. Such a page still takes its whole timeout, since its reads pass no window ([journal](../journal/low-thresholds.md)).
+only if that is its first. Such a page still takes its whole timeout, since its reads pass no window ([journal](low-thresholds.md)).
 Shown by `go test -C test ./story -run 'ReadsOverflow|KeyThatCannotBeRead'`, and at 3fc99d0 by `fletch-lab sim --seed 1002597274086`.
 
 ## A full shelf dropped two requests where one was too many
 An older request from an origin that had used its share displaced another origin's waiter, and was then dropped too. So a shelf with room for about 30 waiters held 12, and a rush outlasted the 90 s that a seed allows.
-No answer was wrong. A request now takes the place of the waiter that it displaces, and spares other origins' first windows ([journal](../journal/low-thresholds.md)).
+No answer was wrong. A request now takes the place of the waiter that it displaces, and spares other origins' first windows ([journal](low-thresholds.md)).
 Shown by `go test ./internal/core/exec -run LeaveAFullShelfFull`, and at 685dec2 by `bin/fletch-lab sim --seed 1799348217`.
 
 ## Under `pull`, a backlog on several objects met at several shelves, which took the objects from each other
 Starving operations met at the shelf of an object's bucket, and those that needed two objects kept calling them away. All now meet at the centre. Shown by `go test ./internal/core/exec/pull -run NoObjectIsCommon`.
 
 ## Under `pull`, each shelf called the objects of a backlog away every ten seconds
-A shelf forgot a jam while it was still sending operations to the pool, and a rush outlasted the 90 s that a seed allows. No answer was wrong. Each such operation now renews the jam ([journal](../journal/low-thresholds.md)).
+A shelf forgot a jam while it was still sending operations to the pool, and a rush outlasted the 90 s that a seed allows. No answer was wrong. Each such operation now renews the jam ([journal](low-thresholds.md)).
 Shown by `go test ./internal/core/exec/pull -run AJamLasts`, and at 9af43c6 by `bin/fletch-lab sim --seed 1799348217`.
 
 ## Retries waited for a queue that was not there
@@ -1102,7 +1102,7 @@ have until those 5 s are over, and all other work fails at once. Shown by `go te
 
 ## A shelf was stranded for good if a first voter restarted before it had heard of the shelf
 The shelf had opened without that voter, which got no atlas. Only the process that the atlas named could still create the replica, so after a restart it waited for a leader's snapshot, and did not vote. The other two had restarted as well,
-and needed its vote. No disk was lost, and no answer was wrong. A first voter that the shelf still awaits now creates its replica, and is unsure if it has restarted ([journal](../journal/rejoining.md#first-voters)).
+and needed its vote. No disk was lost, and no answer was wrong. A first voter that the shelf still awaits now creates its replica, and is unsure if it has restarted ([journal](rejoining.md#first-voters)).
 Shown by `go test ./internal/core/replica -run StillVotes`, and at 7adf3ad by `bin/fletch-lab sim --seed 1799844365`.
 
 ## Two first voters whose disks were older than their shelf voted a write away
@@ -1119,10 +1119,10 @@ No answer is wrong. These were found by reading, and none has been measured.
 
 ## Clients could starve a full proxy's core
 No answer was wrong. The door renewed its quota while a round was under way, and neither refusals nor handshakes had a bound. A full proxy made one round a second, and a fleet answered almost nothing
-([journal](../journal/keeping-up.md)). Shown by `go test ./internal/shell/api -run 'Door|Handshake'`, and on real machines by `workloads/stairs.json` at 87aaf51.
+([journal](keeping-up.md)). Shown by `go test ./internal/shell/api -run 'Door|Handshake'`, and on real machines by `workloads/stairs.json` at 87aaf51.
 
 ## Not fixed: where overload still misses its goals
-No answer is wrong. [The journal](../journal/keeping-up.md#what-it-costs-and-what-to-try-next) has the runs, and what we would try.
+No answer is wrong. [The journal](keeping-up.md#what-it-costs-and-what-to-try-next) has the runs, and what we would try.
 - On shared cores the door refuses reads before the processors are used up, and a surge of three times the capacity may not be over 40 s later.
 - A passing stall gets some reads refused, well below capacity.
 - A holder that diverts refuses requests for any object. A client that never tries another proxy then fails, as the honest neighbour does under `fletch-lab attack ids-backdated`.
