@@ -59,3 +59,19 @@ func unsynced(file *os.File) bool {
 	return unix.Fstatfs(int(file.Fd()), &system) == nil && system.Type != unix.TMPFS_MAGIC &&
 		unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0) == nil && pages.Dirty+pages.Writeback > 0
 }
+
+func TestTheWitnessOfARealLogHasEachRecordThatIsReportedSynced(t *testing.T) {
+	dir := t.TempDir()
+	d := start(t, Config{Dir: dir})
+	defer d.close(t)
+	for index := uint64(1); index <= 300; index++ { // of sizes that cross blocks, and fill several logs
+		check(t, d.write(entry(index, int(index*index)%40_000)))
+		text, err := os.ReadFile(filepath.Join(dir, witnessName))
+		check(t, err)
+		last, err := countRecords(d.db, 0)
+		check(t, err)
+		if !bytes.Equal(text, witnessText(last)) {
+			t.Fatalf("after record %d the witness says %x", last, text)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package rawio
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -13,7 +14,7 @@ import (
 )
 
 // Ring has the kernel write to the disk while its caller waits in Go's poller.
-// It is the least of io_uring that will do: one write at a time, from one
+// It is the least of io_uring that will do: one write, or one and its sequel, from one
 // goroutine at a time. The kernel's workers count as threads of this process.
 type Ring struct {
 	fd     uintptr
@@ -24,9 +25,12 @@ type Ring struct {
 	queues, entries []byte
 }
 
+const longestChain = 2
+
 // These are from <linux/io_uring.h>.
 const (
 	opWrite        = 23
+	entryLink      = 1 << 2 // start the next entry only if this one succeeds in full
 	entryAsync     = 1 << 4 // go straight to a worker
 	featSingleMmap = 1 << 0
 	featRWCurPos   = 1 << 3 // came with opWrite, in Linux 5.6
@@ -39,7 +43,7 @@ type ringLayout struct {
 	_                        [3]uint32
 	features                 uint32
 	_                        [4]uint32
-	submit                   struct{ _, tail, _, _, _, _, _, _, _, _ uint32 }
+	submit                   struct{ _, tail, _, _, _, _, order, _, _, _ uint32 }
 	complete                 struct{ head, tail, _, _, _, entries, _, _, _, _ uint32 }
 }
 
@@ -50,12 +54,13 @@ type submission struct {
 	fd             int32
 	offset, buffer uint64
 	length, how    uint32
-	_              [4]uint64
+	tag            uint64
+	_              [3]uint64
 }
 
 // completion is io_uring_cqe.
 type completion struct {
-	_      uint64
+	tag    uint64
 	result int32
 	_      uint32
 }
@@ -63,7 +68,7 @@ type completion struct {
 // NewRing fails where the kernel is too old or io_uring is not allowed.
 func NewRing() (*Ring, error) {
 	r := &Ring{}
-	fd, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&r.layout)), 0)
+	fd, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, longestChain, uintptr(unsafe.Pointer(&r.layout)), 0)
 	if errno != 0 {
 		return nil, os.NewSyscallError("io_uring_setup", errno)
 	}
@@ -100,45 +105,94 @@ func (r *Ring) counter(offset uint32) *atomic.Uint32 {
 // WriteDurably returns once data is on the disk, as after pwrite and fdatasync.
 // After an error the ring is good only for closing.
 func (r *Ring) WriteDurably(fd uintptr, data []byte, offset int64) error {
-	for len(data) > 0 {
-		n, err := r.write(fd, data[:min(len(data), 1<<30)], offset)
-		if errors.Is(err, unix.ECANCELED) {
-			// The kernel could not start a worker, so the disk has not been tried.
-			n, err = unix.Pwritev2(int(fd), [][]byte{data}, offset, unix.RWF_DSYNC)
-		}
-		if err != nil {
-			return err
-		} else if n == 0 {
-			return io.ErrShortWrite
-		}
-		data, offset = data[n:], offset+int64(n)
-	}
-	return nil
+	_, err := r.WriteDurablyThen(Extent{fd, data, offset}, Extent{})
+	return err
 }
 
-func (r *Ring) write(fd uintptr, data []byte, offset int64) (int, error) {
-	var pinner runtime.Pinner
-	pinner.Pin(&data[0])
-	defer pinner.Unpin()
-	*(*submission)(unsafe.Pointer(&r.entries[0])) = submission{
-		op: opWrite, flags: entryAsync, how: unix.RWF_DSYNC, fd: int32(fd), offset: uint64(offset),
-		buffer: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint32(len(data)),
+// WriteDurablyThen is WriteDurably with a sequel: a plain write that begins only once the first is on
+// the disk. It reports whether the sequel was written in full. If not, that is left to the caller.
+func (r *Ring) WriteDurablyThen(w, sequel Extent) (followed bool, err error) {
+	const longestWrite = 1 << 30
+	for len(w.Data) > 0 {
+		chain := []Extent{{w.File, w.Data[:min(len(w.Data), longestWrite)], w.Offset}, sequel}
+		if len(sequel.Data) == 0 || len(w.Data) > longestWrite {
+			chain = chain[:1]
+		}
+		results, err := r.run(chain)
+		n := results[0]
+		switch {
+		case n == -int(unix.ECANCELED): // the kernel could not start a worker, so the disk has not been tried
+			n, err = unix.Pwritev2(int(w.File), [][]byte{w.Data}, w.Offset, unix.RWF_DSYNC)
+		case n < 0:
+			err = os.NewSyscallError("write", syscall.Errno(-n))
+		}
+		if err != nil {
+			return false, err
+		} else if n == 0 {
+			return false, io.ErrShortWrite
+		}
+		w.Data, w.Offset = w.Data[n:], w.Offset+int64(n)
+		followed = len(chain) > 1 && results[1] == len(sequel.Data)
 	}
-	r.counter(r.layout.submit.tail).Add(1)
-	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, r.fd, 1, 0, 0, 0, 0); errno != 0 {
-		return 0, os.NewSyscallError("io_uring_enter", errno)
+	return followed, nil
+}
+
+// run does some writes in turn, the first durably. Each result is a count of bytes, or an error's number negated.
+func (r *Ring) run(chain []Extent) (results [longestChain]int, err error) {
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	for i, w := range chain {
+		pinner.Pin(&w.Data[0])
+		entry := submission{
+			op: opWrite, flags: entryAsync, fd: int32(w.File), offset: uint64(w.Offset), tag: uint64(i),
+			buffer: uint64(uintptr(unsafe.Pointer(&w.Data[0]))), length: uint32(len(w.Data)),
+		}
+		if i == 0 {
+			entry.how = unix.RWF_DSYNC
+		}
+		if i < len(chain)-1 {
+			entry.flags |= entryLink
+		}
+		r.queue(entry)
+	}
+	taken, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, r.fd, uintptr(len(chain)), 0, 0, 0, 0)
+	if int(taken) != len(chain) {
+		return results, os.NewSyscallError("io_uring_enter", cmp.Or(errno, unix.ENOMEM))
 	}
 	head, tail := r.counter(r.layout.complete.head), r.counter(r.layout.complete.tail)
-	if err := r.raw.Read(func(uintptr) bool { return tail.Load() != head.Load() }); err != nil {
-		return 0, err
+	if err := r.raw.Read(func(uintptr) bool { return tail.Load()-head.Load() == uint32(taken) }); err != nil {
+		return results, err
 	}
-	at := r.layout.complete.entries + head.Load()%r.layout.completions*uint32(unsafe.Sizeof(completion{}))
-	result := (*completion)(unsafe.Pointer(&r.queues[at])).result
-	head.Add(1)
-	if result < 0 {
-		return 0, os.NewSyscallError("write", syscall.Errno(-result))
+	for range chain {
+		at := r.layout.complete.entries + head.Load()%r.layout.completions*uint32(unsafe.Sizeof(completion{}))
+		done := (*completion)(unsafe.Pointer(&r.queues[at]))
+		results[done.tag] = int(done.result)
+		head.Add(1)
 	}
-	return int(result), nil
+	return results, nil
+}
+
+func (r *Ring) queue(entry submission) {
+	tail := r.counter(r.layout.submit.tail)
+	slot := tail.Load() % r.layout.submissions
+	*(*submission)(unsafe.Pointer(&r.entries[uintptr(slot)*unsafe.Sizeof(entry)])) = entry
+	r.counter(r.layout.submit.order + 4*slot).Store(slot)
+	tail.Add(1)
+}
+
+// BypassCache makes a file's writes go straight to the disk, if they can. The memory, the offset and the
+// length of each must then be multiples of Block.
+func BypassCache(fd uintptr) {
+	var file unix.Statx_t
+	if unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &file) != nil {
+		return
+	}
+	if alignment := max(file.Dio_mem_align, file.Dio_offset_align); alignment == 0 || alignment > Block { // 0 before Linux 6.1
+		return
+	}
+	if flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0); err == nil {
+		_, _ = unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_DIRECT)
+	}
 }
 
 // Close must not overlap a write.

@@ -95,3 +95,23 @@ func TestRingWritesWhenTheKernelCannotStartAWorker(t *testing.T) {
 		t.Errorf("the file has %q: %v", got, err)
 	}
 }
+
+func TestASequelFollowsOnlyAWriteThatSucceeded(t *testing.T) {
+	ring, log := ringAndFile(t, filepath.Join(t.TempDir(), "log"))
+	_, full := ringAndFile(t, "/dev/full")
+	_, notes := ringAndFile(t, filepath.Join(t.TempDir(), "notes"))
+	BypassCache(log.Fd())
+	block := AlignedBuffer(Block)[:Block]
+	for i, file := range []*os.File{log, log, full} {
+		if err := ring.WriteDurably(log.Fd(), block, 0); err != nil { // so that chains begin in either slot
+			t.Fatal(err)
+		}
+		followed, err := ring.WriteDurablyThen(Extent{file.Fd(), block, 0}, Extent{notes.Fd(), []byte{'a' + byte(i)}, int64(i)})
+		if followed != (file == log) || followed != (err == nil) {
+			t.Errorf("write %d: followed is %v, with the error %v", i, followed, err)
+		}
+	}
+	if got, err := os.ReadFile(notes.Name()); string(got) != "ab" {
+		t.Errorf("the sequels wrote %q: %v", got, err)
+	}
+}

@@ -35,5 +35,11 @@ func NewRing() (*Ring, error) { return nil, errors.ErrUnsupported }
 // WriteDurably fails.
 func (*Ring) WriteDurably(uintptr, []byte, int64) error { return errors.ErrUnsupported }
 
+// WriteDurablyThen fails.
+func (*Ring) WriteDurablyThen(_, _ Extent) (bool, error) { return false, errors.ErrUnsupported }
+
+// BypassCache does nothing.
+func BypassCache(uintptr) {}
+
 // Close does nothing.
 func (*Ring) Close() error { return nil }
