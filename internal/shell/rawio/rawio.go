@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 )
 
 // conn is a socket whose reads and writes are raw system calls. One goroutine may read while
@@ -21,6 +22,8 @@ type conn struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out transfer
+
+	readBy, writeBy lazyDeadline
 }
 
 // transfer is one direction of a conn.
@@ -32,6 +35,7 @@ type transfer struct {
 }
 
 // Conn makes a TCP connection use raw system calls, and leaves any other kind as it is.
+// From then on, deadlines must be set on the result.
 func Conn(plain net.Conn) net.Conn {
 	tcp, ok := plain.(*net.TCPConn)
 	if !ok {
@@ -43,6 +47,7 @@ func Conn(plain net.Conn) net.Conn {
 	}
 	c := &conn{TCPConn: tcp, raw: raw}
 	c.in.try, c.out.try = c.in.read, c.out.write
+	c.readBy.setReal, c.writeBy.setReal = tcp.SetReadDeadline, tcp.SetWriteDeadline
 	return c
 }
 
@@ -95,5 +100,21 @@ func (t *transfer) run(name string, await func(func(uintptr) bool) error, p []by
 	return t.done, err
 }
 
-func (c *conn) Read(p []byte) (int, error)  { return c.in.run("read", c.raw.Read, p) }
-func (c *conn) Write(p []byte) (int, error) { return c.out.run("write", c.raw.Write, p) }
+func (t *transfer) runUntil(d *lazyDeadline, name string, await func(func(uintptr) bool) error, p []byte) (done int, err error) {
+	for {
+		n, err := t.run(name, await, p[done:])
+		done += n
+		if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) || !d.extend() {
+			return done, err
+		}
+	}
+}
+
+func (c *conn) Read(p []byte) (int, error) { return c.in.runUntil(&c.readBy, "read", c.raw.Read, p) }
+func (c *conn) Write(p []byte) (int, error) {
+	return c.out.runUntil(&c.writeBy, "write", c.raw.Write, p)
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error  { return c.readBy.set(t) }
+func (c *conn) SetWriteDeadline(t time.Time) error { return c.writeBy.set(t) }
+func (c *conn) SetDeadline(t time.Time) error      { return errors.Join(c.readBy.set(t), c.writeBy.set(t)) }

@@ -68,3 +68,18 @@ func TestConnReportsAPeerThatHasGone(t *testing.T) {
 		t.Errorf("the write gave %v", err)
 	}
 }
+
+func TestADeadlineThatMovesEndsAReadOnlyAtItsLastTime(t *testing.T) {
+	for name, first := range map[string]time.Duration{"later": time.Millisecond, "sooner": time.Hour} {
+		near, _ := pair(t)
+		last := time.Now().Add(50 * time.Millisecond)
+		_, _ = near.SetDeadline(time.Now().Add(first)), near.SetDeadline(last)
+		if _, err := near.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().Before(last) {
+			t.Errorf("moved %s: %v, with %v left", name, err, time.Until(last))
+		}
+		_ = near.SetWriteDeadline(time.Now().Add(time.Hour))
+		if n, err := near.Write([]byte("x")); n != 1 {
+			t.Errorf("a deadline that was put off after it had passed still stops a write: %v", err)
+		}
+	}
+}
