@@ -181,7 +181,10 @@ func (t *Objects) unlink(u *unpacked) {
 	delete(t.unpacked, u.Key)
 }
 
-// Pack packs some of the objects that have fallen idle. Call it callsPerLap times a second, and
+// Crowded reports whether so many objects are unpacked that Pack must not be put off.
+func (t *Objects) Crowded() bool { return len(t.ring) > crowd }
+
+// Pack packs some of the objects that have fallen idle. Call it up to callsPerLap times a second, and
 // only where nobody is holding a result of Get.
 func (t *Objects) Pack() {
 	excess := max(len(t.ring)-crowd, 0)
