@@ -154,6 +154,7 @@ These three were written after the fact.
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
 | [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
 | [witnesses](witnesses.md) | how a group whose disks all went back comes to stop |
+| [change-feeds](change-feeds.md) | where the backlog of a feed lives, and how it is read |
 
 ## Decisions without a file
 These came with the design, and no rival was built: the atlas, off the path of operations; judging time

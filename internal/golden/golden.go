@@ -22,7 +22,13 @@ import (
 // kind of message or record that they lacked.
 func Check(t *testing.T, name string, describe func(*Sheet)) {
 	t.Helper()
-	for v := format.Version(1); v <= format.Newest; v++ {
+	CheckSince(t, 1, name, describe)
+}
+
+// CheckSince is Check for formats of which earlier versions have nothing.
+func CheckSince(t *testing.T, since format.Version, name string, describe func(*Sheet)) {
+	t.Helper()
+	for v := since; v <= format.Newest; v++ {
 		sheet := &Sheet{Version: v, t: t}
 		describe(sheet)
 		slices.Sort(sheet.lines)

@@ -17,10 +17,11 @@ type disk struct {
 	atlas  *atlas.Atlas
 	groups map[replica.GroupID]replica.Saved
 	marks  wire.KnownMarks
+	feeds  *feedFiles
 }
 
 func newDisk(a *atlas.Atlas) disk {
-	return disk{atlas: a, groups: map[replica.GroupID]replica.Saved{}}
+	return disk{atlas: a, groups: map[replica.GroupID]replica.Saved{}, feeds: newFeedFiles()}
 }
 
 func (d disk) clone() disk {
@@ -29,7 +30,7 @@ func (d disk) clone() disk {
 		saved.Entries = slices.Clone(saved.Entries)
 		groups[id] = saved
 	}
-	return disk{d.atlas, groups, d.marks}
+	return disk{d.atlas, groups, d.marks, d.feeds.clone()}
 }
 
 // lacks returns the groups that only the other disk has.

@@ -38,6 +38,7 @@ const (
 	callerPlanStream
 	freezePlanStream
 	needPlanStream
+	feedStream
 )
 
 func newRng(seed, stream uint64) rng {

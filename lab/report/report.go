@@ -36,6 +36,8 @@ type Report struct {
 	FollowUps *FollowUps `json:"follow_ups,omitempty"`
 	// Backup is nil unless one was taken.
 	Backup *Backup `json:"backup,omitempty"`
+	// Feed is nil unless there was one.
+	Feed *Feed `json:"feed,omitempty"`
 	// Sales is missing if the history was not checked.
 	Sales []Sale `json:"sales,omitempty"`
 	// Failures are the attempts of the whole run that had to be made again.

@@ -64,12 +64,17 @@ func (c *runner) takeBackup(ctx context.Context, start time.Time) error {
 	return nil
 }
 
-func (c *runner) backUp(ctx context.Context, b *takenBackup) error {
+// admin makes a client of all proxies.
+func (c *runner) admin() (*client.Client, error) {
 	trust, err := c.Trust()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	admin, err := client.New(client.Config{URLs: slices.Concat(c.fleet.Directory()...), Token: c.Bundle.AdminToken, TLS: trust})
+	return client.New(client.Config{URLs: slices.Concat(c.fleet.Directory()...), Token: c.Bundle.AdminToken, TLS: trust})
+}
+
+func (c *runner) backUp(ctx context.Context, b *takenBackup) error {
+	admin, err := c.admin()
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ type Config struct {
 	Rules   load.Rules
 	Profile Profile
 	Backup  Backup
+	Feed    Feed
 	// Progress gets a running account, unless it is nil.
 	Progress io.Writer
 	// PhaseEnded, unless it is nil, hears what each phase came to as soon as it is over.
@@ -114,8 +115,14 @@ func (c *runner) useProxies(ctx context.Context) error {
 	if err := c.setUp(ctx); err != nil {
 		return err
 	}
+	stopFeed, err := c.startFeed(ctx)
+	if err != nil {
+		return err
+	}
 	c.play(ctx)
+	stopFeed()
 	c.readBack(ctx)
+	c.fail(c.checkTable(ctx))
 	return nil
 }
 

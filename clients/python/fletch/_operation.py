@@ -40,11 +40,12 @@ class Request:
     keys: list[str] = field(default_factory=list)
     about: tuple[str, str] | None = None  # a field of the answer, and the key or name that it must have
     scouts: bool = False  # a write follows, which has no time to search again for a proxy that answers
+    read_only: bool = False  # though it is no GET
 
     @property
     def reads(self) -> bool:
         """Whether it only reads, so that its outcome is never unknown."""
-        return self.method == "GET"
+        return self.method == "GET" or self.read_only
 
     @property
     def action(self) -> str:

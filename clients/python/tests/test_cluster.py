@@ -14,11 +14,12 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from decimal import Decimal
+from itertools import takewhile
 from pathlib import Path
 from unittest import mock
 from urllib.request import Request, urlopen
 
-from fletch import Client, Event, Object, ProcedureError, Refused, Rejected, _changes, new_id
+from fletch import Client, Event, GapError, Object, ProcedureError, Refused, Rejected, _changes, new_id
 
 BINARY = os.environ.get("FLETCH_BINARY") or Path(__file__).resolve().parents[3] / "bin/fletch"
 
@@ -46,6 +47,7 @@ class RealCluster(unittest.TestCase):
             time.sleep(0.05)
         manifest = json.loads((folder / "cluster.json").read_text())
         cls.token = manifest["token"]
+        cls.manifest = folder / "cluster.json"
         cls.proxies = manifest["proxies"]
         cls.client = cls.enterClassContext(cls.client_of(cls.proxies))
         cls.client.deploy("counter", COUNTER)
@@ -53,6 +55,25 @@ class RealCluster(unittest.TestCase):
     @classmethod
     def client_of(cls, proxies):
         return Client([proxy["url"] for proxy in proxies], cls.token, timeout=90)
+
+    def test_a_feed_is_followed_from_a_snapshot_until_a_gap(self):
+        first = self.client.put("fed/a", 1)
+        subprocess.run([BINARY, "feed", "create", "fed", "--prefix", "fed/", "--max-disk", "1MiB", "--cluster", self.manifest], check=True, capture_output=True)
+        pages = self.client.follow_feed("fed", start="snapshot")
+        objects = [(c.key, c.version, c.value) for page in takewhile(lambda page: page.snapshot, pages) for c in page.changes]
+        self.assertEqual(objects, [("fed/a", first, 1)])
+
+        self.client.txn(put={"fed/b": 2**63 - 1}, delete=["fed/a"])
+        page = next(page for page in pages if page.changes)
+        changes = sorted((c.key, c.previous, c.value, c.deleted, c.parts) for c in page.changes)
+        self.assertEqual(changes, [("fed/a", first, None, True, 2), ("fed/b", 0, 2**63 - 1, False, 2)])
+
+        with self.assertRaises(GapError) as caught:
+            for _ in range(1000):
+                self.client.put("fed/b", os.urandom(100_000).hex())
+                next(self.client.follow_feed("fed", page.cursor))
+        self.assertEqual(caught.exception.page.gaps[0].reason, "dropped")
+        self.client.delete("fed/b")
 
     def test_awkward_keys_and_large_values(self):
         for key in "..", "a/../b", "a//b@osaka":

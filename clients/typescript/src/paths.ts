@@ -9,7 +9,7 @@ export function keyPath(kind: "objects" | "where", key: string): string {
   return `/v1/${kind}/?${new URLSearchParams({ key })}`;
 }
 
-export function namePath(kind: "call" | "procedures" | "endpoints" | "follow-ups", name: string): string {
+export function namePath(kind: "call" | "procedures" | "endpoints" | "follow-ups" | "feeds", name: string): string {
   if (/^\.*$|[/\\%;?#\s\p{Cc}]/u.test(name)) {
     const detail = `the name ${JSON.stringify(name)} is empty or only dots, or has a blank or one of / \\ % ; ? #`;
     throw new FletchError({ outcome: "refused", code: "invalid", detail });

@@ -9,7 +9,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { Client, newId } from "../src/index.js";
+import { Client, newId, type FeedChange } from "../src/index.js";
 
 interface Manifest {
   token: string;
@@ -47,6 +47,28 @@ test("a real cluster", { timeout: 300_000 }, async (t) => {
   const { token, proxies } = await startCluster(t);
   const client = new Client({ token, urls: proxies.map((p) => p.url) });
   assert.equal(await client.deploy("counter", counter), 1);
+
+  await t.test("follows a feed from a snapshot, and then from a cursor", async () => {
+    const first = await client.put("fed/a", 1);
+    await client.putFeed("fed", { prefix: "fed/" });
+    const seen: FeedChange[] = [];
+    let cursor = "";
+    for await (const page of client.followFeed("fed", { from: "snapshot", cursor })) {
+      seen.push(...page.changes);
+      cursor = page.cursor;
+      if (!page.snapshot) break;
+    }
+    assert.deepEqual(seen.splice(0), [{ key: "fed/a", version: first, value: 1 }]);
+    await client.txn({ put: { "fed/b": 9223372036854775807n, unfed: 1 }, delete: ["fed/a"] });
+    for await (const page of client.followFeed("fed", { from: "snapshot", cursor })) {
+      if (seen.push(...page.changes) > 0) break;
+    }
+    const told = seen.map((c) => [c.key, c.previous, c.value, c.deleted, c.parts]).sort();
+    assert.deepEqual(told, [["fed/a", first, undefined, true, 2], ["fed/b", 0, 9223372036854775807n, undefined, 2]]);
+    await client.removeFeed("fed");
+    await client.txn({ delete: ["fed/b", "unfed"] });
+    await assert.rejects(client.followFeed("fed", { cursor }).next(), { outcome: "refused", code: "not_found" });
+  });
 
   await t.test("keeps awkward keys and 64-bit integers", async () => {
     for (const key of ["..", "a/../b", "a//b@osaka"]) {

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "6a10fd2e709da5da"
+const goldenDigest = "979f0355f8c86e7b"

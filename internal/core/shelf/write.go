@@ -37,6 +37,9 @@ func WriteSize(old, value []byte) int {
 func (s *State) write(w *Write) {
 	o := s.held(w.Key)
 	value := w.over(o.Value)
+	if s.publishing.left > 0 {
+		s.publishWrite(o, w.Version, value)
+	}
 	s.bytes += len(value) - len(o.Value)
 	s.existing -= existence(o)
 	o.Value, o.Version = value, w.Version

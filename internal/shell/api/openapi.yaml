@@ -728,6 +728,77 @@ paths:
       description: Its messages are still tried, and in the end fail.
       parameters: *named
       responses: *changed
+  /v1/feeds:
+    get:
+      operationId: listFeeds
+      summary: List the change feeds that have keys which the token may read (scope read or admin)
+      responses:
+        "200":
+          description: The feeds.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [feeds]
+                properties:
+                  feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds/{name}:
+    put:
+      operationId: putFeed
+      summary: Create a change feed, or change its limits (scope admin)
+      description: It answers once every shelf has the feed, so every operation that begins afterwards is in it.
+      parameters: *named
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Feed"}
+      responses:
+        "200":
+          description: The feed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Feed"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeFeed
+      summary: Remove a change feed, and all that it has kept (scope admin)
+      parameters: *named
+      responses: *changed
+  /v1/feeds/{name}/read:
+    post:
+      operationId: readFeed
+      summary: Read a page of a change feed (scope read or admin; a snapshot needs admin)
+      description: |
+        It only reads, and is a POST because a large cluster's cursor is too long for a URL. Give either a cursor, or `from`
+        and perhaps `prefix`, `key`, `share` and `shares`, which the cursors then remember. The first page has no changes.
+      parameters: *named
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                cursor: {type: string}
+                from: {type: string, description: "`snapshot`, `oldest`, `now`, or a time in the form of RFC 3339."}
+                prefix: {type: string}
+                key: {type: string}
+                share: {type: integer, minimum: 0}
+                shares: {type: integer, maximum: 1024, description: Deals the keys out to so many consumers.}
+                wait_ms: {type: integer, default: 0, description: How long to wait for a change. Half of the request's timeout is the most.}
+                max_bytes: {type: integer, default: 4194304, maximum: 16777216, description: About the most bytes of keys and values.}
+                previous_values: {type: boolean}
+                from_leaders: {type: boolean, description: Lets only each shelf's holder say that there is no more.}
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FeedPage"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/join-tokens:
     post:
       operationId: createJoinToken
@@ -1148,6 +1219,51 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [unknown]}}}]
   schemas:
+    Feed:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string, readOnly: true}
+        prefix: {type: string, description: It never changes.}
+        keep_seconds: {type: integer, minimum: 10, description: A day in a new feed.}
+        max_bytes: {type: integer, minimum: 1048576, description: Of each proxy's disk. 1 GiB in a new feed.}
+    FeedPage:
+      type: object
+      required: [cursor, snapshot, caught_up, changes]
+      properties:
+        cursor: {type: string}
+        snapshot: {type: boolean, description: The changes are objects of a snapshot. That is whole at the first page without this.}
+        caught_up: {type: boolean}
+        unreached_shelves: {type: array, items: {type: integer}, description: Their changes come in later pages.}
+        gaps:
+          type: array
+          description: Changes that the consumer will not get. The cursor is after them.
+          items:
+            type: object
+            required: [shelf, reason]
+            properties:
+              shelf: {type: integer}
+              reason: {type: string, enum: [dropped, recovered, rewound]}
+              operations: {type: integer}
+        changes:
+          type: array
+          description: Those of one operation are together. Those of one key may be out of order if it has moved.
+          items:
+            type: object
+            required: [key, version]
+            properties:
+              key: {type: string}
+              version: {type: integer, description: "It grows with each change to the key, deletes included."}
+              previous: {type: integer, description: "The version that it replaces, or 0 if the key was absent."}
+              value: {}
+              deleted: {type: boolean}
+              erased: {type: boolean}
+              previous_value: {}
+              operation: {type: string}
+              parts: {type: integer, description: How many changes of that operation this consumer gets.}
+              at: {type: string, format: date-time}
+              procedure: {type: string}
+              module_version: {type: integer}
     Authority:
       type: object
       required: [id, certificate, fingerprint, keepers, key_lost]
@@ -1215,7 +1331,7 @@ components:
         code:
           type: string
           enum: [rejected, condition_failed, invalid, unauthorized, forbidden, absent, no_procedure, not_found, wrong_method,
-                 too_slow, too_large, id_reused, overloaded, rate_limited, out_of_memory, unavailable, too_old, old_epoch, internal, timed_out]
+                 too_slow, too_large, id_reused, overloaded, rate_limited, out_of_memory, unavailable, snapshot_expired, too_old, old_epoch, internal, timed_out]
         outcome: {type: string, enum: [rejected, refused, unknown]}
         detail: {type: string, minLength: 1}
         error: {type: boolean, description: The rejection is for an error in the procedure and not by its reject().}

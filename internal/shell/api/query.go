@@ -74,6 +74,9 @@ var routeInputs = map[string]inputs{
 	"PUT /v1/cors":              {body: true},
 	"PUT /v1/emulation":         {body: true},
 
+	"PUT /v1/feeds/{name}":       {body: true},
+	"POST /v1/feeds/{name}/read": {body: true},
+
 	"PUT /v1/cuts/{id}":              {query: params{"secrets": boolean}},
 	"GET /v1/parts":                  {query: params{"cut": filled, "shelf": filled, "from": filled}},
 	"PUT /v1/restores/{id}":          {body: true},

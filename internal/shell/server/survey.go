@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"time"
@@ -8,9 +9,10 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/feeds"
 )
 
-// replicasQuestion asks a proxy for its []node.ReplicaState, in JSON. All other questions are for its keeper.
+// replicasQuestion asks a proxy for its []node.ReplicaState, in JSON. All other questions are for its feeds or its keeper.
 const replicasQuestion = "replicas"
 
 const (
@@ -22,6 +24,9 @@ const (
 
 // answer is transport.Config.Answer.
 func (s *server) answer(a *atlas.Atlas, asker object.ProxyID, question []byte) []byte {
+	if rest, found := bytes.CutPrefix(question, []byte(feeds.QuestionPrefix)); found {
+		return s.feeds.Answer(asker, rest)
+	}
 	if string(question) != replicasQuestion {
 		return s.trust.keeper.Answer(a, asker, question)
 	}

@@ -112,6 +112,7 @@ type runFlags struct {
 	profile          runner.Profile
 	backupAt         time.Duration
 	restoreInto      string
+	feed             runner.Feed
 	agent            agent.Config
 }
 
@@ -142,6 +143,8 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.IntVar(&f.profile.Phase, "profile-phase", 0, "the phase to profile, from 1 (default the last)")
 	set.DurationVar(&f.backupAt, "backup-at", 0, "take a backup so long into the play, and check it against the history and the books")
 	set.StringVar(&f.restoreInto, "restore-into", "", "restore that backup into a cluster of this `shape`, like 3x2, on the runner's machine")
+	set.BoolVar(&f.feed.Consumer, "feed", false, "read a change feed of all keys during the play, and report its lag")
+	set.StringVar(&f.feed.Postgres, "feed-to", "", "follow such a feed into the empty PostgreSQL database at this `URL`, kill the follower at random, and compare its table with a backup; needs --fletch, --shop plain and no --tls")
 	set.DurationVar(&f.waitLimit, "wait-limit", 5*time.Minute, "how long to wait for machines to appear, and for the cluster to settle")
 	set.StringVar(&f.agent.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
 	set.StringVar(&f.agent.Dir, "dir", "", "make the run's folder in this one (default the temporary folder)")
@@ -170,10 +173,13 @@ func (f *runFlags) configOf(command *cobra.Command, layout *workload.Layout) (co
 	if err != nil {
 		return config, err
 	}
+	if f.feed.Program = f.agent.Binary; f.feed.Postgres != "" && (f.feed.Program == "" || f.tls || !layout.Plain) {
+		return config, errors.New("--feed-to needs --fletch and --shop plain, in which nothing expires, and does not go with --tls")
+	}
 	f.profile.Files = strings.TrimSuffix(cmp.Or(f.report, "profile"), ".json")
 	return runner.Config{
 		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays, Issuer: key, OtherProgram: f.agent.Binary != "",
-		WaitLimit: f.waitLimit, Profile: f.profile, Backup: backup, Progress: command.ErrOrStderr(),
+		WaitLimit: f.waitLimit, Profile: f.profile, Backup: backup, Feed: f.feed, Progress: command.ErrOrStderr(),
 	}, nil
 }
 

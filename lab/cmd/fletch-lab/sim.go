@@ -34,6 +34,7 @@ type campaign struct {
 	regions, proxies int
 	followUps        int
 	buyers           int
+	feeds            bool
 	backups          int
 	upgrade          bool
 	thresholds       string
@@ -95,6 +96,7 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.IntVar(&c.proxies, "proxies", 0, "proxies per region, instead of what the seed draws")
 	flags.StringSliceVar(&c.faults, "faults", nil, fmt.Sprintf("kinds of fault, instead of what the seed draws: none, or some of %v", sim.Faults()))
 	flags.IntVar(&c.followUps, "follow-ups", 0, "calls that make follow-ups, instead of what the seed draws")
+	flags.BoolVar(&c.feeds, "feeds", false, "add change feeds, and consumers that are checked against what has committed")
 	flags.IntVar(&c.buyers, "buyers", 0, "add a sale with allotments, and so many buyers, in place of the seed's follow-ups")
 	flags.IntVar(&c.backups, "backups", 0, "backups to take, instead of what the seed draws")
 	flags.BoolVar(&c.upgrade, "upgrade", false, "upgrade the cluster during the faults")
@@ -189,6 +191,9 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 	plan.DrawFreezes()
 	plan.Resize(c.regions, c.proxies)
 	plan.Load.FollowUps = cmp.Or(c.followUps, plan.Load.FollowUps)
+	if c.feeds {
+		plan.AddFeeds()
+	}
 	if c.buyers != 0 {
 		plan.AddSale(c.buyers)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -180,4 +181,9 @@ func (s *Authenticator) Revoked(c admit.Credential) bool {
 		return !s.users.Vouches(c.Identity)
 	}
 	return s.tokenIndex().byHash[string(c.Token.Hash)] == nil
+}
+
+// Overlaps reports whether the token may touch any key with a prefix.
+func (x *Request) Overlaps(prefix string) bool {
+	return x.Covers(prefix) || slices.ContainsFunc(x.Token.Prefixes, func(own string) bool { return strings.HasPrefix(own, prefix) })
 }

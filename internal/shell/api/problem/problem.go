@@ -48,20 +48,21 @@ var (
 	ConditionFailed    = Kind{http.StatusConflict, "condition_failed", client.Rejected}
 	PreconditionFailed = Kind{http.StatusPreconditionFailed, "condition_failed", client.Rejected}
 
-	Invalid      = Kind{http.StatusBadRequest, "invalid", client.Refused}
-	Unauthorized = Kind{http.StatusUnauthorized, "unauthorized", client.Refused}
-	Forbidden    = Kind{http.StatusForbidden, "forbidden", client.Refused}
-	Absent       = Kind{http.StatusNotFound, "absent", client.Refused}
-	NoProcedure  = Kind{http.StatusNotFound, "no_procedure", client.Refused}
-	NotFound     = Kind{http.StatusNotFound, "not_found", client.Refused}
-	WrongMethod  = Kind{http.StatusMethodNotAllowed, "wrong_method", client.Refused}
-	TooSlow      = Kind{http.StatusRequestTimeout, "too_slow", client.Refused}
-	TooLarge     = Kind{http.StatusRequestEntityTooLarge, "too_large", client.Refused}
-	IdReused     = Kind{http.StatusUnprocessableEntity, "id_reused", client.Refused}
-	Overloaded   = Kind{http.StatusTooManyRequests, "overloaded", client.Refused}
-	RateLimited  = Kind{http.StatusTooManyRequests, "rate_limited", client.Refused}
-	outOfMemory  = Kind{http.StatusTooManyRequests, "out_of_memory", client.Refused}
-	Unavailable  = Kind{http.StatusServiceUnavailable, "unavailable", client.Refused}
+	Invalid         = Kind{http.StatusBadRequest, "invalid", client.Refused}
+	Unauthorized    = Kind{http.StatusUnauthorized, "unauthorized", client.Refused}
+	Forbidden       = Kind{http.StatusForbidden, "forbidden", client.Refused}
+	Absent          = Kind{http.StatusNotFound, "absent", client.Refused}
+	NoProcedure     = Kind{http.StatusNotFound, "no_procedure", client.Refused}
+	NotFound        = Kind{http.StatusNotFound, "not_found", client.Refused}
+	WrongMethod     = Kind{http.StatusMethodNotAllowed, "wrong_method", client.Refused}
+	TooSlow         = Kind{http.StatusRequestTimeout, "too_slow", client.Refused}
+	TooLarge        = Kind{http.StatusRequestEntityTooLarge, "too_large", client.Refused}
+	IdReused        = Kind{http.StatusUnprocessableEntity, "id_reused", client.Refused}
+	Overloaded      = Kind{http.StatusTooManyRequests, "overloaded", client.Refused}
+	RateLimited     = Kind{http.StatusTooManyRequests, "rate_limited", client.Refused}
+	outOfMemory     = Kind{http.StatusTooManyRequests, "out_of_memory", client.Refused}
+	SnapshotExpired = Kind{http.StatusGone, "snapshot_expired", client.Refused}
+	Unavailable     = Kind{http.StatusServiceUnavailable, "unavailable", client.Refused}
 
 	TooOld   = Kind{http.StatusGone, "too_old", client.Unknown}
 	OldEpoch = Kind{http.StatusGone, "old_epoch", client.Unknown}

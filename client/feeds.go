@@ -1,0 +1,181 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Feed keeps every change to the keys under a prefix, for consumers to read.
+type Feed struct {
+	Name   string `json:"name,omitempty"`
+	Prefix string `json:"prefix"`
+	// Changes are kept for KeepSeconds, in at most MaxBytes of each proxy's disk.
+	// 0 leaves a limit as it is, which in a new feed is a day and 1 GiB.
+	KeepSeconds int64 `json:"keep_seconds,omitempty"`
+	MaxBytes    int64 `json:"max_bytes,omitempty"`
+}
+
+// Where a consumer can start, beside a time in the form of RFC 3339.
+const (
+	FromSnapshot = "snapshot" // all objects as they are at one moment, and then the changes since. It takes an admin's token
+	FromOldest   = "oldest"   // the oldest changes that are kept
+	FromNow      = "now"
+)
+
+// FeedStart is where a consumer without a cursor starts, and which keys it gets. Its cursors remember all of that.
+type FeedStart struct {
+	From string `json:"from,omitempty"`
+	// Prefix or Key narrows the feed.
+	Prefix string `json:"prefix,omitempty"`
+	Key    string `json:"key,omitempty"`
+	// Shares deals the keys out to so many consumers, of which this is number Share, from 0.
+	Share  int `json:"share,omitempty"`
+	Shares int `json:"shares,omitempty"`
+}
+
+// FeedRead asks for a page of a feed. FeedStart counts only without a cursor.
+type FeedRead struct {
+	Cursor string `json:"cursor,omitempty"`
+	FeedStart
+	// WaitMs is how long to wait for a change, if there is none.
+	WaitMs int64 `json:"wait_ms,omitempty"`
+	// MaxBytes is about the most bytes of keys and values in a page: 4 MiB, unless it is set.
+	MaxBytes       int  `json:"max_bytes,omitempty"`
+	PreviousValues bool `json:"previous_values,omitempty"`
+	// FromLeaders lets only each shelf's holder say that there is no more. A nearer replica may be a moment behind.
+	FromLeaders bool `json:"from_leaders,omitempty"`
+}
+
+// FeedPage is some changes of a feed. Those of one operation are together, in one page.
+// A key's changes may come out of order if it has moved, so go by their versions.
+type FeedPage struct {
+	// Cursor is where to go on. Save it together with what the page has changed, or after that.
+	Cursor string `json:"cursor"`
+	// Snapshot says that the changes are objects of a snapshot. That is whole at the first page without this.
+	Snapshot bool `json:"snapshot"`
+	// CaughtUp says that no shelf had more.
+	CaughtUp bool      `json:"caught_up"`
+	Gaps     []FeedGap `json:"gaps,omitempty"`
+	// UnreachedShelves could not be read. Their changes come in later pages.
+	UnreachedShelves []uint32     `json:"unreached_shelves,omitempty"`
+	Changes          []FeedChange `json:"changes,omitempty"`
+}
+
+// FeedChange is a write or a delete. An object of a snapshot has only Key, Version and Value.
+type FeedChange struct {
+	Key string `json:"key"`
+	// Version grows with each change to the key, deletes included. Previous is the one that it replaces, or 0 if the key was absent.
+	Version  uint64 `json:"version"`
+	Previous uint64 `json:"previous"`
+	// Value is nil if the key was Deleted, or if the value has been Erased since.
+	Value   json.RawMessage `json:"value,omitempty"`
+	Deleted bool            `json:"deleted,omitempty"`
+	Erased  bool            `json:"erased,omitempty"`
+	// PreviousValue is there if it was asked for, unless the key was absent or that value has been erased.
+	PreviousValue json.RawMessage `json:"previous_value,omitempty"`
+	// Operation is the ID of what made the change, and Parts counts its changes that this consumer gets.
+	Operation string    `json:"operation,omitempty"`
+	Parts     int       `json:"parts,omitempty"`
+	At        time.Time `json:"at,omitzero"`
+	// Procedure and ModuleVersion are set if the operation was a call.
+	Procedure     string `json:"procedure,omitempty"`
+	ModuleVersion uint64 `json:"module_version,omitempty"`
+}
+
+// FeedGap stands for changes that a consumer will not get.
+type FeedGap struct {
+	Shelf uint32 `json:"shelf"`
+	// Reason is "dropped", "recovered" or "rewound".
+	Reason string `json:"reason"`
+	// Operations is 0 if their number is not known.
+	Operations uint64 `json:"operations,omitempty"`
+}
+
+// GapError comes with a page that has gaps.
+type GapError struct{ Gaps []FeedGap }
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("the feed lacks some changes of shelf %d (%s)", e.Gaps[0].Shelf, e.Gaps[0].Reason)
+}
+
+func feedPath(name string) string { return "/v1/feeds/" + url.PathEscape(name) }
+
+// PutFeed creates a feed, or changes its limits. Every operation that begins after its answer is in the feed.
+func (c *Client) PutFeed(ctx context.Context, f Feed) (Feed, error) {
+	path := feedPath(f.Name)
+	f.Name = ""
+	body, _ := json.Marshal(f) // only strings and numbers
+	err := c.do(ctx, &request{method: http.MethodPut, path: path, body: body, serial: true}, &f)
+	return f, err
+}
+
+// Feeds lists the feeds that have keys which the token may read.
+func (c *Client) Feeds(ctx context.Context) ([]Feed, error) {
+	var answer struct{ Feeds []Feed }
+	err := c.get(ctx, "/v1/feeds", &answer)
+	return answer.Feeds, err
+}
+
+// RemoveFeed removes a feed, and all that it has kept.
+func (c *Client) RemoveFeed(ctx context.Context, name string) error {
+	return c.do(ctx, &request{method: http.MethodDelete, path: feedPath(name), serial: true}, &Change{})
+}
+
+// ReadFeed reads one page.
+func (c *Client) ReadFeed(ctx context.Context, name string, read FeedRead) (page FeedPage, err error) {
+	if read.Cursor != "" {
+		read.FeedStart = FeedStart{}
+	}
+	body, _ := json.Marshal(read) // only strings and numbers
+	err = c.do(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, &page)
+	return page, err
+}
+
+// FollowFeed yields a feed's pages for ever, and at least an empty one every few seconds. It reads the next while its caller works on one.
+//
+// A page with gaps comes with a *GapError, and the caller may go on after that. Any other error is the last thing yielded.
+func (c *Client) FollowFeed(ctx context.Context, name string, read FeedRead) iter.Seq2[FeedPage, error] {
+	type fetched struct {
+		page FeedPage
+		err  error
+	}
+	if read.WaitMs == 0 {
+		read.WaitMs = 2000
+	}
+	return func(yield func(FeedPage, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		next := make(chan fetched, 1)
+		fetch := func(cursor string) {
+			read := read
+			read.Cursor = cursor
+			page, err := c.ReadFeed(ctx, name, read)
+			next <- fetched{page, err}
+		}
+		for fetch(read.Cursor); ; {
+			got := <-next
+			if got.err != nil {
+				yield(FeedPage{}, got.err)
+				return
+			}
+			if len(got.page.Gaps) > 0 {
+				got.err = &GapError{got.page.Gaps}
+			}
+			// To ask for what follows a snapshot ends that, so its last page could not be read again.
+			if !got.page.Snapshot {
+				go fetch(got.page.Cursor)
+			}
+			if !yield(got.page, got.err) {
+				return
+			}
+			if got.page.Snapshot {
+				fetch(got.page.Cursor)
+			}
+		}
+	}
+}

@@ -1,0 +1,33 @@
+// Package changefeed keeps the changes that have committed under a prefix, and reads them back. It promises that
+//
+//   - a consumer gets every committed write and delete after its cursor, or a gap in their place, and nothing else;
+//   - a snapshot is the feed's objects at one moment, and its cursor goes on from exactly there;
+//   - no operation ever waits for a feed, for its disk or for a consumer.
+//
+// # Making records
+//
+// A log alone cannot be the feed: an entry keeps only an object's last write, as a difference from a value that
+// may have come from another shelf. So a leader logs the writes to fed keys one by one, behind a note of their
+// operation (custody/publish.go). Each replica then has both whole values as it applies them, and makes a record
+// of the operation (recorder.go). The records of one shelf for one feed are a stream. They are numbered by the
+// shelf's replicated state, so all replicas make the same record under the same number, and only of what has committed.
+// Nothing is sent for that, and nothing is synced before a commit.
+//
+// # Keeping them
+//
+// Each proxy has a Store of files. It syncs them before the log that they came from is shortened or erased, so a record is
+// as safe as its entry. A stream's keepers are its shelf's replicas and, once that has retired, its successor's.
+// A keeper lacks records if it began from a snapshot, has inherited the stream, or has found a file damaged. So whoever
+// has records offers them to the keepers (repair.go), and drops a stream early only after they all have it.
+//
+// # Reading
+//
+// A Cursor has a number for each shelf. Since any keeper can serve from there, a failover or the loss of a region
+// does not disturb it. Any proxy makes a page, by asking the nearest keeper of each stream, and the others
+// if that one cannot help (read.go). It calls records lost only if every keeper that may have them denies it.
+// A shelf's records come in order. Those of different shelves do not, so a consumer orders a key's changes by version.
+//
+// A snapshot is read from the parts of a cut, as a backup is (snapshot.go).
+//
+// The package starts no goroutine, reads no clock, and reaches the disk only through Files. The simulator runs all of it.
+package changefeed

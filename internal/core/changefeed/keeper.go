@@ -1,0 +1,108 @@
+package changefeed
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// Keeper is a proxy's part in the feeds: it answers questions from its store and its parts, and repairs the stores of others.
+// Any goroutine may use it.
+type Keeper struct {
+	self  object.ProxyID
+	store *Store
+	// part is node.Node.Part.
+	part func(cut atlas.Version, shelf object.ShelfID) *backup.Part
+
+	mu       sync.Mutex
+	images   map[imageID]*image
+	supplies map[StreamID]supply
+	// spare has, for each stream that this proxy need not keep, since when each of its keepers has had it all.
+	spare map[StreamID]map[object.ProxyID]object.Millis
+}
+
+// NewKeeper returns a proxy's keeper.
+func NewKeeper(self object.ProxyID, store *Store, part func(atlas.Version, object.ShelfID) *backup.Part) *Keeper {
+	return &Keeper{
+		self: self, store: store, part: part,
+		images: map[imageID]*image{}, supplies: map[StreamID]supply{}, spare: map[StreamID]map[object.ProxyID]object.Millis{},
+	}
+}
+
+// Answer answers a question from some proxy, which may be this one.
+func (k *Keeper) Answer(a *atlas.Atlas, from object.ProxyID, q *Question, now object.Millis) *Answer {
+	answer := &Answer{Atlas: a.Version}
+	bytes := 0
+	for i := range q.Wants {
+		b := Batch{Status: More, To: q.Wants[i].From}
+		if bytes < MaxPageBytes { // each want may get a record that is far larger than it has asked for
+			b = k.serve(a, q, &q.Wants[i], now)
+		}
+		bytes += len(b.Records)
+		answer.Batches = append(answer.Batches, b)
+	}
+	for i := range q.Gifts {
+		k.accept(from, &q.Gifts[i], now)
+	}
+	for i := range q.Offers {
+		answer.Replies = append(answer.Replies, k.consider(a, from, &q.Offers[i], now))
+	}
+	return answer
+}
+
+func (k *Keeper) serve(a *atlas.Atlas, q *Question, w *Want, now object.Millis) Batch {
+	id, feed := StreamID{q.Feed, w.Shelf}, a.Feed(q.Feed)
+	switch {
+	case feed == nil:
+		return Batch{Status: Unsure}
+	case q.Kind == Positions:
+		return k.store.seek(feed, id, q.Since, now)
+	case q.Kind == Records:
+		b := k.store.read(id, w, &q.Filter)
+		if b.Status < More && k.supplied(id, now) {
+			b.Status = Unsure
+		}
+		return b
+	}
+	switch img := k.image(imageID{id, q.Cut}); {
+	case img == nil:
+		return Batch{Status: Unsure}
+	case q.Kind == Surveys:
+		return img.survey()
+	default:
+		return img.read(w, &q.Filter)
+	}
+}
+
+// keepers lists the proxies that should have a shelf's records.
+func keepers(a *atlas.Atlas, id object.ShelfID) []object.ProxyID {
+	for range a.Shelves {
+		switch s := a.Shelf(id); {
+		case s == nil:
+			return nil
+		case s.Ended():
+			id = s.Successor
+		default:
+			return s.Voters
+		}
+	}
+	return nil
+}
+
+// sources lists the proxies that may have a shelf's records: its keepers, and those that were so lately.
+func sources(a *atlas.Atlas, id object.ShelfID) (ids []object.ProxyID) {
+	for hops, s := 0, a.Shelf(id); s != nil && hops < len(a.Shelves); hops, s = hops+1, a.Shelf(s.Successor) {
+		ids = append(append(ids, s.Voters...), s.Former...)
+		if s.Remains != nil {
+			ids = append(ids, s.Remains.Voters...)
+		}
+		if !s.Ended() {
+			break
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id object.ProxyID) bool { return a.Proxy(id).State == atlas.Removed })
+}

@@ -1,0 +1,197 @@
+package changefeed
+
+import (
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+// maxScanned bounds the work for one want whose filter picks little.
+const maxScanned = 16 << 20
+
+var (
+	errNotHeld   = errors.New("the store lacks that record")
+	blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
+)
+
+// runAt returns the run or the block that has a record. It is valid until the reader's next use.
+func (s *Store) runAt(id StreamID, number uint64, reader *blockReader) (run, error) {
+	found, seg, was := s.locate(id, number)
+	if seg == nil && found.Empty() {
+		return found, errNotHeld
+	} else if seg == nil {
+		return found, nil
+	}
+	blocks, err := s.blocksOf(seg, &was)
+	if err == nil {
+		i := sort.Search(len(blocks), func(i int) bool { return blocks[i].End > number })
+		found, err = reader.read(s.files, was.name(), blocks[i])
+	}
+	s.noteFailure(seg, &was, err)
+	return found, err
+}
+
+// locate finds a record's unwritten run, or else its segment and a copy of that.
+func (s *Store) locate(id StreamID, number uint64) (unwritten run, seg *segment, was segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	st := s.streams[id]
+	if st == nil || !st.held.has(number) {
+		return run{}, nil, was
+	}
+	if i := slices.IndexFunc(st.unwritten, func(r *run) bool { return r.has(number) }); i >= 0 {
+		return *st.unwritten[i], nil, was
+	}
+	seg = st.segments[sort.Search(len(st.segments), func(i int) bool { return st.segments[i].End > number })]
+	seg.used = true
+	return run{}, seg, *seg
+}
+
+func (s *Store) blocksOf(seg, was *segment) ([]block, error) {
+	if was.blocks != nil {
+		return was.blocks, nil
+	}
+	blocks, err := scan(s.files, was.name(), was.size, was.First)
+	if err != nil {
+		return nil, err
+	}
+	if len(blocks) == 0 || blocks[len(blocks)-1].End < was.End {
+		return nil, ErrDamaged
+	}
+	s.locked(func() { seg.blocks = blocks })
+	return blocks, nil
+}
+
+// noteFailure has a segment dropped if it cannot be read, so that repair brings it again.
+// An open one may only have been sealed, and so renamed.
+func (s *Store) noteFailure(seg, was *segment, err error) {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNoFile) && was.sealed {
+		s.locked(func() { seg.damaged = true })
+	}
+}
+
+// walk calls a function with the consecutive records from some number on, until that returns false or the next is missing.
+func (s *Store) walk(id StreamID, from uint64, do func(r *Record, encoded []byte) bool) error {
+	reader := blockReaders.Get().(*blockReader)
+	defer blockReaders.Put(reader)
+	for more := true; more; {
+		found, err := s.runAt(id, from, reader)
+		if err != nil {
+			return err
+		}
+		number := found.First
+		err = Each(found.records, func(r *Record, encoded []byte) bool {
+			number++
+			more = number <= from || do(r, encoded)
+			return more
+		})
+		if err != nil {
+			return err
+		}
+		from = found.End
+	}
+	return nil
+}
+
+// read answers a want of records.
+func (s *Store) read(id StreamID, w *Want, filter *Filter) Batch {
+	b := Batch{Status: More, To: w.From}
+	scanned := 0
+	err := s.walk(id, w.From.Next, func(r *Record, encoded []byte) bool {
+		if b.To.Sum != 0 && shelf.NextSum(b.To.Sum, r.ID, r.At) != r.Sum {
+			b.Status = Diverged
+			return false
+		}
+		b.To = Position{b.To.Next + 1, r.Sum}
+		b.Records = filter.appendPicked(b.Records, r, encoded)
+		scanned += len(encoded)
+		return len(b.Records) < w.Bytes && scanned < maxScanned
+	})
+	resume := b.To
+	if errors.Is(err, errNotHeld) {
+		b.Status, resume = s.beyond(id, b.To)
+	} else if err != nil {
+		b.Status = Unsure
+	}
+	if b.To == w.From {
+		b.To = resume
+	} else {
+		b.Status = max(b.Status, More)
+	}
+	return b
+}
+
+// beyond says why the record at a position is not here, and where this store could go on.
+func (s *Store) beyond(id StreamID, at Position) (Status, Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var held spans
+	if st := s.streams[id]; st != nil {
+		held = st.held
+	}
+	head, _ := s.head(id)
+	switch next, found := held.after(at.Next); {
+	case held.has(at.Next): // it has just come
+		return More, at
+	case found:
+		return Skipped, Position{Next: next}
+	case head.Length > at.Next:
+		return Skipped, Position{Next: head.Length}
+	case head.Leads:
+		return AtLeadersEnd, at
+	case head.InTouch:
+		return AtEnd, at
+	}
+	return Lacking, at
+}
+
+// seek answers a want of a position: that of the first record which is dated at or after some time, or else of the end.
+// It says Skipped if records from since then may have been dropped.
+func (s *Store) seek(feed *atlas.Feed, id StreamID, since, now object.Millis) Batch {
+	from, oldest, known := s.seekRoughly(id, since)
+	if !known {
+		return Batch{Status: Lacking}
+	}
+	err := s.walk(id, from, func(r *Record, _ []byte) bool {
+		if r.At < since {
+			from++
+		}
+		return r.At < since
+	})
+	crowded := s.Sizes()[feed.ID] > feed.MaxBytes/2
+	switch {
+	case err != nil && !errors.Is(err, errNotHeld):
+		return Batch{Status: Unsure}
+	case from > 0 && from == oldest && since <= now && (crowded || now-since > keep(feed)):
+		return Batch{Status: Skipped, To: Position{Next: from}}
+	}
+	return Batch{Status: More, To: Position{Next: from}}
+}
+
+// seekRoughly is seek to within a segment, without the disk. It also returns the first number that is held, or else the end.
+func (s *Store) seekRoughly(id StreamID, since object.Millis) (from, oldest uint64, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	head, known := s.head(id)
+	st := s.streams[id]
+	if st == nil || len(st.held) == 0 {
+		return head.Length, head.Length, known
+	}
+	from = max(head.Length, st.held[len(st.held)-1].End)
+	for _, r := range st.unwritten {
+		if r.newest >= since {
+			from = min(from, r.First)
+		}
+	}
+	for _, seg := range st.segments {
+		if seg.newest >= since {
+			from = min(from, seg.First)
+		}
+	}
+	return from, st.held[0].First, true
+}

@@ -1,0 +1,300 @@
+package changefeed
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// MaxPageBytes is the most that a page may be asked to have.
+const MaxPageBytes = 16 << 20
+
+// Page is what a consumer gets at once.
+type Page struct {
+	// Records are encoded, in one piece for each shelf that had some.
+	Records [][]byte
+	// Snapshot says that they are objects of a snapshot, and no changes.
+	Snapshot bool
+	Gaps     []Gap
+	// Unreached are the shelves that could not be read. More says that others have more to give.
+	Unreached []object.ShelfID
+	More      bool
+	Cursor    *Cursor
+	// Spoiled says why a snapshot cannot be read on. The rest is then of no use.
+	Spoiled error
+}
+
+// Gap stands for changes of one shelf that the consumer will not get.
+type Gap struct {
+	Shelf  object.ShelfID
+	Reason Reason
+	// Operations is 0 if their number is not known.
+	Operations uint64
+}
+
+// Reason is the cause of a gap.
+type Reason string
+
+// The reasons.
+const (
+	Dropped   Reason = "dropped"   // no proxy has them any more
+	Recovered Reason = "recovered" // the shelf was lost, and its objects may have gone back
+	Rewound   Reason = "rewound"   // the shelf has gone on from old disks
+)
+
+// Reader is a proxy that makes pages of a feed.
+type Reader struct {
+	Atlas *atlas.Atlas
+	Self  object.ProxyID
+	Feed  *atlas.Feed
+	// Bytes is the size at which a page is full.
+	Bytes int
+	// FromLeaders takes only a leader's word for it that a shelf has no more.
+	FromLeaders bool
+	// Silent reports whether a proxy has lately failed to answer. It is then not asked.
+	Silent func(object.ProxyID) bool
+}
+
+// Read makes one page. Its caller puts all the questions of Next at once, passes their answers to Hear,
+// and repeats that until there are none. Page then has the result.
+type Read struct {
+	Reader
+	question Question // without its wants
+	tasks    []*task
+	page     Page
+	taken    int // bytes
+	rounds   int
+	// outdated is set if some proxy has a newer atlas, which may name other keepers.
+	outdated bool
+}
+
+// task is a read's work on one shelf.
+type task struct {
+	Want
+	*Progress
+	unasked []object.ProxyID // nearest first
+	awaited []object.ProxyID // those of its sources that should answer, and have not
+	heard   []Batch
+	settled bool
+}
+
+// Read begins the page after a cursor, which it leaves as it is.
+func (reader Reader) Read(from *Cursor) *Read {
+	r := reader.begin(from)
+	switch snapshot := r.page.Cursor.Snapshot; {
+	case snapshot == nil:
+		r.planRecords()
+	case snapshot.Surveyed:
+		r.planObjects()
+	default:
+		r.planSurvey()
+	}
+	r.ration()
+	return r
+}
+
+func (reader Reader) begin(from *Cursor) *Read {
+	return &Read{Reader: reader, question: Question{Feed: from.Feed, Filter: from.Filter}, page: Page{Cursor: from.extended(reader.Atlas)}}
+}
+
+func (r *Read) progress(id object.ShelfID) *Progress { return &r.page.Cursor.Shelves[id-1] }
+
+func (r *Read) planRecords() {
+	for i := range r.Atlas.Shelves {
+		s := &r.Atlas.Shelves[i]
+		switch p := r.progress(s.ID); {
+		case p.Over:
+		case s.Recovering(): // its gap waits, so that a snapshot can be taken after it
+			r.page.Unreached = append(r.page.Unreached, s.ID)
+		case s.State == atlas.Lost:
+			*p = Progress{Over: true}
+			if !slices.Contains(r.Feed.LostBefore, s.ID) {
+				r.page.Gaps = append(r.page.Gaps, Gap{Shelf: s.ID, Reason: Recovered})
+			}
+		case s.State == atlas.Retired && p.At.Next >= s.Remains.Length(r.Feed.ID):
+			*p = Progress{Over: true}
+		default:
+			r.add(Want{Shelf: s.ID, From: p.At})
+		}
+	}
+}
+
+func (r *Read) add(w Want) {
+	a, here := r.Atlas, r.Atlas.Proxy(r.Self).Region
+	t := &task{Want: w, Progress: r.progress(w.Shelf)}
+	for _, id := range sources(a, w.Shelf) {
+		if a.Proxy(id).State != atlas.Absent || slices.Contains(keepers(a, w.Shelf), id) && !r.hasMostKeepers(w.Shelf) {
+			t.awaited = append(t.awaited, id)
+		}
+		if id == r.Self || a.Proxy(id).State != atlas.Absent && !r.Silent(id) {
+			t.unasked = append(t.unasked, id)
+		}
+	}
+	distance := func(id object.ProxyID) int64 {
+		switch p := a.Proxy(id); {
+		case id == r.Self:
+			return -1
+		case p.State == atlas.Down:
+			return 1 << 62
+		default:
+			return int64(a.RoundTrip(here, p.Region))
+		}
+	}
+	slices.SortStableFunc(t.unasked, func(x, y object.ProxyID) int { return cmp.Compare(distance(x), distance(y)) })
+	r.tasks = append(r.tasks, t)
+}
+
+// hasMostKeepers reports whether the keepers that are not absent can speak for a stream.
+func (r *Read) hasMostKeepers(id object.ShelfID) bool {
+	all := keepers(r.Atlas, id)
+	present := slices.DeleteFunc(slices.Clone(all), func(id object.ProxyID) bool { return r.Atlas.Proxy(id).State == atlas.Absent })
+	return 2*len(present) > len(all)
+}
+
+// ration shares out the page's bytes: a quarter evenly, and the rest by what each shelf gave last time.
+func (r *Read) ration() {
+	appetite := func(t *task) int { return 1 << min(int(t.Appetite), bits.Len(MaxPageBytes)) }
+	sum := 0
+	for _, t := range r.tasks {
+		sum += appetite(t)
+	}
+	for _, t := range r.tasks {
+		t.Bytes = r.Bytes/4/len(r.tasks) + r.Bytes*3/4*appetite(t)/sum
+	}
+}
+
+// Next returns the questions of the next round. Each shelf's nearest source is asked first, and if need be all the others next.
+func (r *Read) Next() []Ask {
+	r.rounds++
+	questions := map[object.ProxyID]*Question{}
+	for _, t := range r.tasks {
+		if t.settled {
+			continue
+		}
+		count := len(t.unasked)
+		if r.rounds == 1 && r.question.Kind != Positions {
+			count = min(count, 1)
+		}
+		for _, id := range t.unasked[:count] {
+			if questions[id] == nil {
+				questions[id] = new(r.question)
+			}
+			questions[id].Wants = append(questions[id].Wants, t.Want)
+		}
+		t.unasked = t.unasked[count:]
+	}
+	return inOrder(questions)
+}
+
+// Hear takes an answer.
+func (r *Read) Hear(asked Ask, answer *Answer) {
+	if len(answer.Batches) != len(asked.Question.Wants) {
+		return
+	}
+	r.outdated = r.outdated || answer.Atlas > r.Atlas.Version
+	for i, w := range asked.Question.Wants {
+		at, _ := slices.BinarySearchFunc(r.tasks, w.Shelf, func(t *task, id object.ShelfID) int { return cmp.Compare(t.Shelf, id) })
+		t, b := r.tasks[at], &answer.Batches[i]
+		t.awaited = slices.DeleteFunc(t.awaited, func(id object.ProxyID) bool { return id == asked.To })
+		switch {
+		case t.settled:
+		case r.settles(t, b):
+			t.settled = true
+			t.heard = []Batch{*b}
+			r.take(t, b)
+		default:
+			t.heard = append(t.heard, *b)
+		}
+	}
+}
+
+// Settled reports whether no further answer could change the page.
+func (r *Read) Settled() bool {
+	return !slices.ContainsFunc(r.tasks, func(t *task) bool { return !t.settled })
+}
+
+func (r *Read) settles(t *task, b *Batch) bool {
+	switch {
+	case b.Status < More || r.question.Kind == Positions:
+		return false
+	case b.Status == More || b.To != t.From || r.question.Kind != Records:
+		return true
+	}
+	// A retired shelf is asked only for records that are known to have been made.
+	return !r.Atlas.Shelf(t.Shelf).Ended() && (b.Status == AtLeadersEnd || !r.FromLeaders)
+}
+
+// take adds a batch to the page, unless that is full.
+func (r *Read) take(t *task, b *Batch) {
+	if r.question.Kind == Surveys {
+		return
+	}
+	if r.taken >= r.Bytes {
+		r.page.More = true
+		return
+	}
+	r.taken += len(b.Records)
+	if len(b.Records) > 0 {
+		r.page.Records = append(r.page.Records, b.Records)
+	}
+	t.Appetite = uint8(bits.Len(uint(len(b.Records))))
+	if b.Status == More {
+		t.Appetite = uint8(bits.Len(uint(r.Bytes)))
+	}
+	r.page.More = r.page.More || b.Status == More || b.Status == AtEnd && r.FromLeaders
+	if r.question.Kind == Objects {
+		t.Copied, t.Copying = b.To.Next, b.Status == More
+	} else {
+		t.At = b.To
+	}
+}
+
+// Page ends the read.
+func (r *Read) Page() *Page {
+	for _, t := range r.tasks {
+		switch {
+		case t.settled:
+		case r.question.Kind == Positions:
+			r.place(t)
+		case r.question.Kind == Objects && len(t.awaited) == 0:
+			r.page.Spoiled = fmt.Errorf("%w: no proxy has the part of shelf %d any more", ErrExpired, t.Shelf)
+		case r.question.Kind != Records || !r.skip(t):
+			r.page.Unreached = append(r.page.Unreached, t.Shelf)
+		}
+	}
+	if r.question.Kind == Surveys && r.page.Spoiled == nil && r.Settled() {
+		r.page.Spoiled = r.endSurvey()
+	}
+	r.page.More = r.page.More || r.page.Snapshot || len(r.page.Gaps) > 0
+	return &r.page
+}
+
+// skip leaves a gap if every source of a stream has denied that it has the next record, and reports whether it did.
+func (r *Read) skip(t *task) bool {
+	s := r.Atlas.Shelf(t.Shelf)
+	mayServe := func(b Batch) bool { return b.Status == Unsure || b.Status >= More }
+	if r.outdated || len(t.awaited) > 0 || slices.ContainsFunc(t.heard, mayServe) {
+		return false
+	}
+	resume := s.Remains.Length(r.Feed.ID)
+	for _, b := range t.heard {
+		if b.Status == Diverged {
+			t.At.Sum = 0
+			r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Rewound})
+			return true
+		}
+		if b.Status == Skipped && (resume == 0 || b.To.Next < resume) {
+			resume = b.To.Next
+		}
+	}
+	if resume == 0 {
+		return false
+	}
+	r.page.Gaps = append(r.page.Gaps, Gap{t.Shelf, Dropped, resume - t.At.Next})
+	t.At = Position{Next: resume}
+	return true
+}

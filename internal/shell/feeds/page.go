@@ -1,0 +1,172 @@
+package feeds
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// pagesRoom bounds the bytes of the pages that are being made at once.
+	pagesRoom = 4 * changefeed.MaxPageBytes
+	// A keeper gets patience to answer. If it does not, it is left alone for silence.
+	patience = 2 * time.Second
+	silence  = 3 * time.Second
+	// pollEvery spaces the reads of a consumer that waits for a change.
+	pollEvery = 100 * time.Millisecond
+	// cutPatience is how long the shelves get to reach a snapshot's cut, before another is announced.
+	cutPatience object.Millis = 20_000
+	renewEvery                = object.Millis(atlas.CutLease / 6 / time.Millisecond)
+)
+
+// ErrBusy refuses a page for which there was no room in time.
+var ErrBusy = errors.New("this proxy is making too many pages of feeds")
+
+// Request asks for a page.
+type Request struct {
+	Feed *atlas.Feed
+	// Without a Cursor, the consumer starts with its Filter from a Snapshot, or else from Since.
+	Cursor   *changefeed.Cursor
+	Filter   changefeed.Filter
+	Snapshot bool
+	Since    object.Millis
+	// Wait is how long to wait for something to tell. Bytes and FromLeaders are as in a changefeed.Reader.
+	Wait        time.Duration
+	Bytes       int
+	FromLeaders bool
+}
+
+// Page makes a page. The context must have a deadline. Any error but changefeed.ErrExpired may pass.
+func (s *Service) Page(ctx context.Context, r Request) (*changefeed.Page, error) {
+	switch {
+	case r.Cursor == nil && r.Snapshot:
+		return s.announceCut(ctx, r.Feed, r.Filter)
+	case r.Cursor == nil:
+		return s.make(ctx, s.reader(&r).Seek(r.Filter, r.Since))
+	case r.Cursor.InSnapshot():
+		return s.snapshotPage(ctx, &r)
+	case r.Cursor.Snapshot != nil: // the consumer has kept the snapshot's last page
+		s.endCut(ctx, r.Cursor.Snapshot)
+	}
+	for until := time.Now().Add(r.Wait); ; {
+		began := time.Now()
+		page, err := s.make(ctx, s.reader(&r).Read(r.Cursor))
+		if err != nil || len(page.Records) > 0 || page.More || time.Until(until) < pollEvery || !sleep(ctx, pollEvery-time.Since(began)) {
+			return page, err
+		}
+		r.Cursor = page.Cursor
+	}
+}
+
+func (s *Service) reader(r *Request) changefeed.Reader {
+	return changefeed.Reader{
+		Atlas: s.Proxy.Atlas(), Self: s.Self, Feed: r.Feed, Bytes: r.Bytes, FromLeaders: r.FromLeaders,
+		Silent: func(id object.ProxyID) bool {
+			until, failed := s.silent.Load(id)
+			return failed && time.Now().Before(until.(time.Time))
+		},
+	}
+}
+
+// make carries out a read. If time runs out, the shelves that are left count as unreached.
+func (s *Service) make(ctx context.Context, read *changefeed.Read) (*changefeed.Page, error) {
+	if s.room.Acquire(ctx, int64(read.Bytes)) != nil {
+		return nil, ErrBusy
+	}
+	defer s.room.Release(int64(read.Bytes))
+	for asks := read.Next(); len(asks) > 0 && ctx.Err() == nil; asks = read.Next() {
+		s.askAll(ctx, read, asks)
+	}
+	return read.Page(), nil
+}
+
+func (s *Service) askAll(ctx context.Context, read *changefeed.Read, asks []changefeed.Ask) {
+	hear := make(chan func(), len(asks))
+	for _, ask := range asks {
+		go func() { // it may outlast the page, so that a silent proxy is noted, and a slow one's connection kept
+			if answer, err := s.ask(context.WithoutCancel(ctx), ask, patience); err == nil {
+				hear <- func() { read.Hear(ask, answer) }
+			} else {
+				s.silent.Store(ask.To, time.Now().Add(silence))
+				hear <- func() {}
+			}
+		}()
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience+pollEvery) // a handshake with a paused proxy heeds no context
+	defer cancel()
+	for left := len(asks); left > 0 && !read.Settled(); left-- {
+		select {
+		case take := <-hear:
+			take()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// announceCut begins a snapshot. Every shelf halts for a cut, so none is announced that could not succeed.
+func (s *Service) announceCut(ctx context.Context, feed *atlas.Feed, filter changefeed.Filter) (*changefeed.Page, error) {
+	for _, shelf := range s.Proxy.Atlas().Shelves {
+		if shelf.Stranded {
+			return nil, fmt.Errorf("there can be no snapshot while shelf %d is stranded", shelf.ID)
+		}
+	}
+	cursor := changefeed.NewCursor(feed, filter)
+	cursor.Snapshot = &changefeed.Snapshot{ID: "feed-" + rand.Text()}
+	return &changefeed.Page{Snapshot: true, More: true, Cursor: cursor}, s.keepCut(ctx, cursor.Snapshot)
+}
+
+// keepCut announces a snapshot's cut, or renews it.
+func (s *Service) keepCut(ctx context.Context, snapshot *changefeed.Snapshot) error {
+	now := s.Now()
+	result := s.Proxy.Command(atlas.Command{KeepCut: &atlas.Cut{ID: snapshot.ID, At: now + object.Millis(atlas.CutNotice.Milliseconds())}}, left(ctx))
+	if result.Status != object.Succeeded || result.Atlas.Cut(snapshot.ID) == nil {
+		return fmt.Errorf("a snapshot needs a cut, as a backup does, and cannot get one: %s", result.Detail)
+	}
+	if snapshot.Cut == 0 {
+		snapshot.Cut = result.Atlas.Cut(snapshot.ID).Number
+	}
+	snapshot.Renewed = now
+	return nil
+}
+
+// endCut is a courtesy, since an abandoned cut expires.
+func (s *Service) endCut(ctx context.Context, snapshot *changefeed.Snapshot) {
+	if s.Proxy.Atlas().Cut(snapshot.ID) != nil {
+		s.Proxy.Command(atlas.Command{EndCut: snapshot.ID}, left(ctx)/4)
+	}
+}
+
+func left(ctx context.Context) time.Duration {
+	deadline, _ := ctx.Deadline()
+	return max(time.Until(deadline), 4*time.Millisecond)
+}
+
+func (s *Service) snapshotPage(ctx context.Context, r *Request) (*changefeed.Page, error) {
+	reader, was := s.reader(r), r.Cursor.Snapshot
+	page, err := s.make(ctx, reader.Read(r.Cursor))
+	switch {
+	case err != nil:
+		return nil, err
+	case was.Surveyed:
+		if page.Spoiled == nil && s.Now()-was.Renewed > renewEvery {
+			_ = s.keepCut(ctx, page.Cursor.Snapshot) // the next page tries again
+		}
+		return page, page.Spoiled
+	case page.Spoiled != nil || s.Now()-was.Renewed > cutPatience: // the consumer has had nothing of it yet
+		s.endCut(ctx, was)
+		return s.announceCut(ctx, r.Feed, r.Cursor.Filter)
+	case !page.Cursor.Snapshot.Surveyed:
+		sleep(ctx, 2*pollEvery)
+	case s.Proxy.NewestAtlas(left(ctx)).Status != object.Succeeded || !changefeed.SurveyHolds(reader.Atlas, s.Proxy.Atlas(), was.Cut):
+		page.Cursor = r.Cursor
+	}
+	page.Unreached = nil // they are only yet to reach the cut
+	return page, nil
+}

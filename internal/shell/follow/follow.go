@@ -1,0 +1,119 @@
+// Package follow is the work of `fletch feed follow`: it copies a change feed to JSON lines or to a table in PostgreSQL.
+//
+// It promises that a follower which is killed at any moment goes on from what its destination
+// has, and that it passes a gap only as it has been told to.
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+)
+
+// Destination keeps pages, together with the cursor after the last.
+type Destination interface {
+	// Resume returns that cursor, or "" if there is none. It is called again after any failure.
+	Resume(ctx context.Context) (cursor string, err error)
+	Keep(ctx context.Context, step Step) error
+	Close() error
+}
+
+// Step is a page, and what it means for the snapshot that a destination may be loading.
+type Step struct {
+	client.FeedPage
+	// BeginsSnapshot is set on a snapshot's first page. Any earlier one that has not ended is void.
+	BeginsSnapshot bool
+}
+
+// GapRule says what to do at a gap.
+type GapRule string
+
+// The rules.
+const (
+	Stop       GapRule = "stop"
+	Resnapshot GapRule = "snapshot"
+	Continue   GapRule = "continue"
+)
+
+// Follower copies one feed.
+type Follower struct {
+	Cluster *client.Client
+	Feed    string
+	// Read has no cursor.
+	Read  client.FeedRead
+	To    Destination
+	OnGap GapRule
+	// UntilCaughtUp ends the run once the destination has all that was acknowledged before it began.
+	UntilCaughtUp bool
+	// Note is told what an operator should know.
+	Note func(format string, args ...any)
+}
+
+// Passing marks an error of a destination after which it is worth trying again.
+type Passing struct{ error }
+
+func (p Passing) Unwrap() error { return p.error }
+
+const retryEvery = time.Second
+
+// Run returns nil when its context ends. It outlasts any outage of the cluster or the destination, unless UntilCaughtUp is set.
+func (f *Follower) Run(ctx context.Context) error {
+	for fresh := false; ctx.Err() == nil; {
+		err := f.follow(ctx, &fresh)
+		_, gap := errors.AsType[*client.GapError](err)
+		switch refusal, _ := errors.AsType[*client.Error](err); {
+		case ctx.Err() != nil:
+		case gap && f.OnGap == Resnapshot, refusal != nil && refusal.Code == "snapshot_expired":
+			f.Note("%v; taking a new snapshot", err)
+			fresh = true
+		case !passes(err) || f.UntilCaughtUp:
+			return err
+		default:
+			f.Note("%v; trying again", err)
+			select {
+			case <-ctx.Done():
+			case <-time.After(retryEvery):
+			}
+		}
+	}
+	if f.UntilCaughtUp {
+		return fmt.Errorf("stopped before it had caught up: %w", ctx.Err())
+	}
+	return nil
+}
+
+func passes(err error) bool {
+	if e, fromCluster := errors.AsType[*client.Error](err); fromCluster {
+		return e.Status == 0 || e.Status == http.StatusRequestTimeout || e.Status >= http.StatusTooManyRequests
+	}
+	_, passing := errors.AsType[Passing](err)
+	return passing
+}
+
+// follow copies until something fails. While fresh is set, it starts from a new snapshot and not from the destination's cursor.
+func (f *Follower) follow(ctx context.Context, fresh *bool) (err error) {
+	read := f.Read
+	if read.Cursor, err = f.To.Resume(ctx); err != nil {
+		return err
+	}
+	if *fresh {
+		read.Cursor, read.From = "", client.FromSnapshot
+	}
+	begins := read.Cursor == ""
+	for page, err := range Pages(ctx, f.Cluster, f.Feed, read, f.UntilCaughtUp, f.Note) {
+		if err != nil && (len(page.Gaps) == 0 || f.OnGap != Continue) {
+			return err
+		} else if err != nil {
+			f.Note("%v; going on", err)
+		}
+		if err := f.To.Keep(ctx, Step{page, begins && page.Snapshot}); err != nil {
+			return err
+		}
+		begins, *fresh = false, false
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package follow
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/halden-market/fletch/internal/shell/statefile"
+)
+
+// Lines is a Destination that writes a line of JSON for each change and gap, and before and after a snapshot.
+type Lines struct {
+	out  io.Writer
+	file *os.File // nil for a pipe
+	// statePath may be empty for a pipe.
+	statePath string
+	state     linesState
+}
+
+type linesState struct {
+	Source     string `json:"source"`
+	Cursor     string `json:"cursor"`
+	InSnapshot bool   `json:"in_snapshot"`
+	// Bytes is the length of the file at that cursor.
+	Bytes int64 `json:"bytes"`
+}
+
+// ToPipe writes a page and then saves its cursor, if it is told where. So after a crash that page may come again.
+// Source says in any words which changes these are, and must be the same in each run.
+func ToPipe(out io.Writer, statePath, source string) (*Lines, error) {
+	l := &Lines{out: out, statePath: statePath, state: linesState{Source: source}}
+	if statePath == "" {
+		return l, nil
+	}
+	if _, err := statefile.Read(statePath, &l.state); err != nil {
+		return nil, err
+	}
+	return l, checkSource(statePath, l.state.Source, source)
+}
+
+func checkSource(destination, has, wanted string) error {
+	if has != wanted {
+		return fmt.Errorf("%s follows %s, and not %s", destination, has, wanted)
+	}
+	return nil
+}
+
+// ToFile has each line exactly once, since it cuts off whatever was written after the last cursor.
+func ToFile(path, statePath, source string) (*Lines, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another follower may be writing %s: %w", path, err), file.Close())
+	}
+	l, err := ToPipe(file, statePath, source)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	l.file = file
+	return l, nil
+}
+
+// Resume implements Destination.
+func (l *Lines) Resume(context.Context) (string, error) {
+	if l.file == nil {
+		return l.state.Cursor, nil
+	}
+	switch info, err := l.file.Stat(); {
+	case err != nil:
+		return "", err
+	case info.Size() == 0: // the last file has been moved away
+		l.state.Bytes = 0
+		return l.state.Cursor, statefile.Write(l.statePath, l.state)
+	case l.state.Cursor == "" && !statefile.Exists(l.statePath):
+		return "", fmt.Errorf("%s is not empty, and there is no cursor for it in %s", l.file.Name(), l.statePath)
+	case info.Size() < l.state.Bytes:
+		return "", fmt.Errorf("%s is shorter than %s says", l.file.Name(), l.statePath)
+	}
+	return l.state.Cursor, l.file.Truncate(l.state.Bytes)
+}
+
+// Keep implements Destination.
+func (l *Lines) Keep(_ context.Context, step Step) (err error) {
+	if step.Cursor == l.state.Cursor {
+		return nil
+	}
+	if err := l.write(&step); err != nil {
+		return err
+	}
+	l.state.Cursor, l.state.InSnapshot = step.Cursor, step.Snapshot
+	if l.file != nil {
+		l.state.Bytes, err = l.file.Seek(0, io.SeekEnd)
+		err = errors.Join(err, l.file.Sync())
+	}
+	if err != nil || l.statePath == "" {
+		return err
+	}
+	return statefile.Write(l.statePath, l.state)
+}
+
+func (l *Lines) write(step *Step) error {
+	var lines []any
+	if step.BeginsSnapshot {
+		lines = append(lines, map[string]string{"snapshot": "begin"})
+	} else if l.state.InSnapshot && !step.Snapshot {
+		lines = append(lines, map[string]string{"snapshot": "end"})
+	}
+	for _, gap := range step.Gaps {
+		lines = append(lines, map[string]any{"gap": gap})
+	}
+	for i := range step.Changes {
+		lines = append(lines, &step.Changes[i])
+	}
+	out := bufio.NewWriterSize(l.out, 256<<10)
+	encoder := json.NewEncoder(out)
+	encoder.SetEscapeHTML(false)
+	for _, line := range lines {
+		if err := encoder.Encode(line); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}
+
+// Close implements Destination.
+func (l *Lines) Close() error {
+	if l.file == nil {
+		return nil
+	}
+	return l.file.Close()
+}

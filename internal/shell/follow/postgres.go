@@ -1,0 +1,217 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/halden-market/fletch/client"
+)
+
+// Table is a Destination that keeps a table in PostgreSQL equal to the feed's objects. Three more are named after it:
+//
+//   - T_cursor has one row, which changes in the same transaction as the rest.
+//   - T_deleted has the versions of recent deletes, since an earlier write to such a key may still come, from another shelf.
+//   - T_loading has a snapshot until that is whole, and replaces the table's rows in one transaction.
+//
+// Values are of the type json, since jsonb refuses some, such as "\u0000".
+type Table struct {
+	config *pgx.ConnConfig
+	name   string
+	source string
+	// forgetAfter is how long a delete is remembered. Any change that it could still outrank has left the feed by then.
+	forgetAfter time.Duration
+
+	conn       *pgx.Conn
+	connected  bool // ever
+	cursor     string
+	inSnapshot bool
+	forgot     time.Time
+}
+
+// A name leaves room for the longest suffix within PostgreSQL's 63 bytes.
+var tableName = regexp.MustCompile(`^([a-z_][a-z0-9_]{0,62}\.)?[a-z_][a-z0-9_]{0,49}$`)
+
+// ToPostgres connects when it is first used. Source is as for ToPipe, and keep is the feed's.
+func ToPostgres(url, table, source string, keep time.Duration) (*Table, error) {
+	if !tableName.MatchString(table) {
+		return nil, fmt.Errorf("a table's name has up to 50 of a-z 0-9 _, perhaps after a schema and a dot, unlike %q", table)
+	}
+	config, err := pgx.ParseConfig(url)
+	return &Table{config: config, name: table, source: source, forgetAfter: 2*keep + time.Hour}, err
+}
+
+var tableInSQL = regexp.MustCompile(`\bT(_[a-z]+)?\b`)
+
+// sql puts the tables' names into a statement.
+func (t *Table) sql(statement string) string {
+	return tableInSQL.ReplaceAllStringFunc(statement, func(name string) string {
+		return pgx.Identifier(strings.Split(t.name+name[1:], ".")).Sanitize()
+	})
+}
+
+const (
+	createTables = `
+CREATE TABLE IF NOT EXISTS T (key text COLLATE "C" PRIMARY KEY, version bigint NOT NULL, value json NOT NULL);
+CREATE TABLE IF NOT EXISTS T_loading (key text COLLATE "C" NOT NULL, version bigint NOT NULL, value json NOT NULL);
+CREATE TABLE IF NOT EXISTS T_deleted (key text COLLATE "C" PRIMARY KEY, version bigint NOT NULL, at timestamptz NOT NULL DEFAULT now());
+CREATE TABLE IF NOT EXISTS T_cursor (only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
+  source text NOT NULL, cursor text NOT NULL DEFAULT '', in_snapshot boolean NOT NULL DEFAULT false, caught_up_at timestamptz)`
+
+	claimTable = `INSERT INTO T_cursor (source) SELECT $1 WHERE NOT EXISTS (SELECT FROM T) ON CONFLICT DO NOTHING`
+
+	moveCursor = `UPDATE T_cursor SET cursor = $2, in_snapshot = $3, caught_up_at = CASE WHEN $4 THEN now() ELSE caught_up_at END WHERE cursor = $1`
+
+	loadObjects = `INSERT INTO T_loading SELECT key, version, value::json FROM unnest($1::text[], $2::bigint[], $3::text[]) AS c (key, version, value)`
+
+	endSnapshot = `
+ANALYZE T_loading;
+DELETE FROM T AS t WHERE NOT EXISTS (SELECT FROM T_loading AS l WHERE l.key = t.key);
+INSERT INTO T AS t (key, version, value) SELECT key, version, value FROM T_loading
+  ON CONFLICT (key) DO UPDATE SET version = excluded.version, value = excluded.value
+  WHERE t.version <> excluded.version OR t.value::text <> excluded.value::text;
+TRUNCATE T_loading, T_deleted`
+
+	// A change without a value is a delete. No two have one key.
+	applyChanges = `
+WITH c AS (
+  SELECT * FROM unnest($1::text[], $2::bigint[], $3::text[]) AS c (key, version, value)
+  WHERE NOT EXISTS (SELECT FROM T_deleted AS d WHERE d.key = c.key AND d.version >= c.version)
+), deleted AS (
+  DELETE FROM T AS t USING c WHERE c.value IS NULL AND t.key = c.key AND t.version < c.version
+), remembered AS (
+  INSERT INTO T_deleted (key, version) SELECT key, version FROM c WHERE value IS NULL
+  ON CONFLICT (key) DO UPDATE SET version = excluded.version, at = now()
+)
+INSERT INTO T AS t (key, version, value) SELECT key, version, value::json FROM c WHERE value IS NOT NULL
+  ON CONFLICT (key) DO UPDATE SET version = excluded.version, value = excluded.value WHERE t.version < excluded.version`
+
+	forgetDeletes = `DELETE FROM T_deleted WHERE at < now() - $1::interval`
+)
+
+// Resume implements Destination.
+func (t *Table) Resume(ctx context.Context) (_ string, err error) {
+	_ = t.Close() // it has failed, if there is one
+	if t.conn, err = pgx.ConnectConfig(ctx, t.config); err != nil {
+		return "", t.judge(err)
+	}
+	t.connected = true
+	var source string
+	err = pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, t.sql(createTables)); err != nil {
+			return err
+		}
+		if _, err := tx.Exec(ctx, t.sql(claimTable), t.source); err != nil {
+			return err
+		}
+		// The lock waits for the commit of a follower that has just been killed.
+		return tx.QueryRow(ctx, t.sql(`SELECT source, cursor, in_snapshot FROM T_cursor FOR UPDATE`)).Scan(&source, &t.cursor, &t.inSnapshot)
+	})
+	if errors.Is(err, pgx.ErrNoRows) {
+		return "", fmt.Errorf("the table %s has rows that no follower has put there: choose another, or empty it", t.name)
+	} else if err != nil {
+		return "", t.judge(err)
+	}
+	return t.cursor, checkSource("the table "+t.name, source, t.source)
+}
+
+// judge marks the errors that a new connection may cure: those of the network, and of the classes
+// connection exception, transaction rollback, insufficient resources and operator intervention.
+func (t *Table) judge(err error) error {
+	said, byServer := errors.AsType[*pgconn.PgError](err)
+	err = fmt.Errorf("PostgreSQL: %w", err)
+	if t.connected && (!byServer || slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2])) {
+		return Passing{err}
+	}
+	return err
+}
+
+var errOvertaken = errors.New("another follower is writing to this table")
+
+// Keep implements Destination.
+func (t *Table) Keep(ctx context.Context, step Step) error {
+	err := pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error {
+		moved, err := tx.Exec(ctx, t.sql(moveCursor), t.cursor, step.Cursor, step.Snapshot, step.CaughtUp)
+		if err == nil && moved.RowsAffected() == 0 {
+			return errOvertaken
+		}
+		for _, s := range t.statements(&step) {
+			if err == nil {
+				_, err = tx.Exec(ctx, t.sql(s.text), s.args...)
+			}
+		}
+		return err
+	})
+	if errors.Is(err, errOvertaken) {
+		return err
+	} else if err != nil {
+		return t.judge(err)
+	}
+	t.cursor, t.inSnapshot = step.Cursor, step.Snapshot
+	return nil
+}
+
+type statement struct {
+	text string
+	args []any
+}
+
+func (t *Table) statements(step *Step) (all []statement) {
+	if step.BeginsSnapshot {
+		all = append(all, statement{text: `TRUNCATE T_loading`})
+	} else if t.inSnapshot && !step.Snapshot {
+		all = append(all, statement{text: endSnapshot})
+	}
+	if len(step.Changes) > 0 && step.Snapshot {
+		all = append(all, statement{loadObjects, columns(step.Changes)})
+	} else if len(step.Changes) > 0 {
+		all = append(all, statement{applyChanges, columns(step.Changes)})
+	}
+	if step.CaughtUp && time.Since(t.forgot) > time.Hour {
+		t.forgot = time.Now()
+		all = append(all, statement{forgetDeletes, []any{t.forgetAfter}})
+	}
+	return all
+}
+
+// columns has the keys, versions and values of the newest change to each key.
+func columns(changes []client.FeedChange) []any {
+	var keys []string
+	var versions []int64
+	var values []*string
+	rows := make(map[string]int, len(changes))
+	for i := range changes {
+		if row, seen := rows[changes[i].Key]; !seen || changes[row].Version < changes[i].Version {
+			rows[changes[i].Key] = i
+		}
+	}
+	for i := range changes {
+		c := &changes[i]
+		if rows[c.Key] != i {
+			continue
+		}
+		var value *string // an erased value has been deleted since
+		if c.Value != nil {
+			value = new(string(c.Value))
+		}
+		keys, versions, values = append(keys, c.Key), append(versions, int64(c.Version)), append(values, value)
+	}
+	return []any{keys, versions, values}
+}
+
+// Close implements Destination.
+func (t *Table) Close() error {
+	if t.conn == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	return t.conn.Close(ctx)
+}

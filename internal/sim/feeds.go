@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
+)
+
+// AddFeeds has change feeds created and read during a plan's faults.
+func (p *Plan) AddFeeds() { p.Load.Consumers = newRng(p.Seed, feedStream).count(1, 4) }
+
+// feedTrial creates a feed for each consumer of a trial, at some time amid its faults.
+type feedTrial struct {
+	cluster   *Cluster
+	clients   *clients
+	rng       rng
+	creating  int
+	consumers []*Consumer
+}
+
+func newFeedTrial(c *Cluster, cs *clients) *feedTrial {
+	if cs.Consumers > 0 {
+		c.CheckFeeds()
+	}
+	return &feedTrial{cluster: c, clients: cs, rng: newRng(c.options.Seed, feedStream)}
+}
+
+// roomyFeed is the limit of a feed that must never drop a record.
+const roomyFeed = 1 << 40
+
+func (ft *feedTrial) start(count int, length time.Duration) {
+	for i := range count {
+		key := string(pick(ft.rng, ft.clients.keys...))
+		feed := atlas.Feed{
+			Name: fmt.Sprint("feed", i), Salt: ft.rng.Uint64(), Prefix: key[:pick(ft.rng, 0, 0, ft.rng.count(1, len(key)))],
+			Keep: 100_000 * time.Hour, MaxBytes: pick[int64](ft.rng, roomyFeed, roomyFeed, roomyFeed, 8<<10),
+		}
+		options := ConsumerOptions{Snapshot: ft.rng.chance(0.5), Since: pick(ft.rng, changefeed.Oldest, changefeed.Now), PageBytes: pick(ft.rng, 500, 10<<10, 1<<20)}
+		// One that sleeps through the faults needs all that repair has saved.
+		pauseAfter := pick(ft.rng, ft.rng.between(0, length/2), never/2)
+		ft.creating++
+		ft.cluster.After(pick(ft.rng, 0, ft.rng.between(0, length)), func() {
+			ft.cluster.createFeed(feed, func(created atlas.Feed) {
+				consumer := ft.cluster.Consume(created, options)
+				ft.consumers = append(ft.consumers, consumer)
+				ft.cluster.After(min(pauseAfter, length), func() {
+					consumer.Paused = pauseAfter < length
+					ft.creating--
+				})
+			})
+		})
+	}
+}
+
+func (ft *feedTrial) finish() error {
+	c := ft.cluster
+	if ft.creating > 0 && !c.Until(2*settleLimit, func() bool { return ft.creating == 0 }) {
+		return errors.New("a feed is never confirmed")
+	}
+	for _, k := range ft.consumers {
+		if err := k.Finish(); err != nil {
+			return err
+		}
+		k.Paused = true
+		for _, gap := range k.Gaps {
+			if !c.atlas.IsLost(gap.Shelf) && (gap.Reason != changefeed.Dropped || k.feed.MaxBytes == roomyFeed) {
+				return fmt.Errorf("%s has a gap that nothing explains: %+v", k.feed.Name, gap)
+			}
+		}
+	}
+	return nil
+}

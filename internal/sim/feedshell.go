@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// feedFiles implements changefeed.Files. A power cut leaves the names as they are or as they were
+// at the last sync, and of each file what was synced and some more.
+type feedFiles struct{ named, durable map[string]*feedFile }
+
+type feedFile struct {
+	data   []byte
+	synced int
+}
+
+func newFeedFiles() *feedFiles {
+	return &feedFiles{named: map[string]*feedFile{}, durable: map[string]*feedFile{}}
+}
+
+func (f *feedFiles) clone() *feedFiles {
+	c := newFeedFiles()
+	if f != nil {
+		for name, file := range f.named {
+			c.named[name] = &feedFile{slices.Clip(file.data), len(file.data)}
+		}
+	}
+	c.durable = maps.Clone(c.named)
+	return c
+}
+
+func (f *feedFiles) cutPower(d rng) {
+	if len(f.named) > 0 && d.chance(0.5) {
+		f.named = maps.Clone(f.durable)
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.named)) {
+		file := f.named[name]
+		file.data = slices.Clip(file.data[:d.count(file.synced, len(file.data))])
+	}
+}
+
+func (f *feedFiles) List() (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for name, file := range f.named {
+		sizes[name] = int64(len(file.data))
+	}
+	return sizes, nil
+}
+
+func (f *feedFiles) Append(name string, data []byte) error {
+	if f.named[name] == nil {
+		f.named[name] = &feedFile{}
+	}
+	f.named[name].data = append(f.named[name].data, data...)
+	return nil
+}
+
+func (f *feedFiles) ReadAt(name string, into []byte, offset int64) error {
+	if f.named[name] == nil {
+		return changefeed.ErrNoFile
+	}
+	copy(into, f.named[name].data[offset:int(offset)+len(into)])
+	return nil
+}
+
+func (f *feedFiles) Rename(from, to string) error {
+	f.named[to] = f.named[from]
+	return f.Remove(from)
+}
+
+func (f *feedFiles) Remove(name string) error {
+	delete(f.named, name)
+	return nil
+}
+
+func (f *feedFiles) Sync(names []string) error {
+	for _, name := range names {
+		f.named[name].synced = len(f.named[name].data)
+	}
+	f.durable = maps.Clone(f.named)
+	return nil
+}
+
+// feedShell stands in for package feeds of the shell.
+type feedShell struct {
+	store  *changefeed.Store
+	keeper *changefeed.Keeper
+	tended bool
+	silent map[object.ProxyID]time.Duration // until when
+}
+
+const (
+	feedPatience = 1500 * time.Millisecond
+	feedSilence  = 3 * time.Second
+)
+
+func (p *process) openFeeds() *changefeed.Store {
+	store, err := changefeed.Open(p.life.disk.feeds)
+	if err != nil {
+		violate("%s cannot open its feeds: %v", p.machine, err)
+	}
+	part := func(cut atlas.Version, id object.ShelfID) *backup.Part { return p.core.Part(cut, id) }
+	p.feeds = feedShell{store: store, keeper: changefeed.NewKeeper(p.life.id, store, part), silent: map[object.ProxyID]time.Duration{}}
+	return store
+}
+
+// tendFeeds starts the timers once there is anything for them to do.
+func (p *process) tendFeeds() {
+	if !p.feeds.tended && !p.feeds.store.Idle() {
+		p.feeds.tended = true
+		p.maintainFeeds()
+		p.offerFeeds()
+	}
+}
+
+func (p *process) feedTime() object.Millis { return p.core.Stats().Wall }
+
+func (p *process) maintainFeeds() {
+	p.after(changefeed.MaintainEvery+p.machine.diskDelay, p.maintainFeeds)
+	if p.paused || p.machine.feedsStall {
+		return
+	}
+	if err := p.feeds.store.Maintain(p.atlas, p.feedTime(), math.MaxInt32); err != nil {
+		violate("%s cannot maintain its feeds: %v", p.machine, err)
+	}
+}
+
+func (p *process) offerFeeds() {
+	p.after(changefeed.OfferEvery, p.offerFeeds)
+	if !p.paused {
+		for _, ask := range p.feeds.keeper.Offers(p.atlas, p.feedTime()) {
+			p.repairFeeds(ask)
+		}
+	}
+}
+
+func (p *process) repairFeeds(ask changefeed.Ask) {
+	p.askKeeper(ask, func(answer *changefeed.Answer) {
+		if answer == nil {
+			return
+		}
+		if next := p.feeds.keeper.Give(ask, answer, p.feedTime()); next != nil {
+			p.repairFeeds(changefeed.Ask{To: ask.To, Question: next})
+		}
+	})
+}
+
+// askKeeper calls back with nil if no answer comes in time. The question and the answer get through if a harmless message would.
+func (p *process) askKeeper(ask changefeed.Ask, done func(*changefeed.Answer)) {
+	c, to, over := p.cluster, p.cluster.lifeOf(ask.To), false
+	end := func(answer *changefeed.Answer) {
+		if !over {
+			over = true
+			done(answer)
+		}
+	}
+	p.after(feedPatience, func() { end(nil) })
+	if to != p.life && (!reachable(p.atlas, ask.To) || !c.passes(p.machine, to.machine, &wire.WhoLeads{})) {
+		return
+	}
+	c.After(c.delay(p.machine, to.machine), func() {
+		other := to.machine.process
+		if other == nil || other.life != to || other.paused || !reachable(other.atlas, p.life.id) {
+			return
+		}
+		answer := other.feeds.keeper.Answer(other.atlas, p.life.id, ask.Question, other.feedTime())
+		if to == p.life || c.passes(to.machine, p.machine, &wire.WhoLeads{}) {
+			p.after(c.delay(to.machine, p.machine), func() { end(answer) })
+		}
+	})
+}
+
+// StallFeeds stops the machine from writing its feeds' records, or lets it again. Its log is not affected.
+func (m *Machine) StallFeeds(stalled bool) { m.feedsStall = stalled }
+
+// FeedBytes is the size of the feeds' files on the machine's disk.
+func (m *Machine) FeedBytes() (bytes int) {
+	for _, file := range m.life.disk.feeds.named {
+		bytes += len(file.data)
+	}
+	return bytes
+}
+
+// makePage carries out a read. It never calls back if the process ends.
+func (p *process) makePage(read *changefeed.Read, done func(*changefeed.Page)) {
+	asks := read.Next()
+	if len(asks) == 0 {
+		done(read.Page())
+	}
+	left := len(asks)
+	for _, ask := range asks {
+		p.askKeeper(ask, func(answer *changefeed.Answer) {
+			if answer != nil {
+				read.Hear(ask, answer)
+			} else {
+				p.feeds.silent[ask.To] = p.cluster.now + feedSilence
+			}
+			left--
+			if left == 0 {
+				p.makePage(read, done)
+			}
+		})
+	}
+}

@@ -1,0 +1,39 @@
+# Change feeds: every replica derives them
+
+## The problem
+Nothing could leave Fletch but a backup. `put`, `txn` and `delete` emit nothing, and `ctx.send` is no substitute: of 5,000 messages for one key, 3,724 were overtaken.
+The logs cannot simply be tailed. An entry keeps only an object's last write, as a difference from a value that may have arrived in a parcel, and a follower keeps its log for five seconds.
+
+## Where the backlog lives
+Only the last of these was built. The others lost on arithmetic, for the target of 500,000 operations a second.
+
+| Option | Why not |
+|---|---|
+| In the shelf's replicated state, like follow-ups | Memory. A week of changes is hundreds of times the state, and every snapshot would carry it |
+| Leaders ship changes to three archiving proxies, with a small outbox in the state | One cursor and one order, which is attractive. But all the cluster's values would cross oceans three times, into three machines of four cores |
+| Keep the Raft log for a week, and replay it from an old snapshot | No cost until somebody reads. But reading one key's history would replay a whole shelf, receipts and parcels included, and nothing could be erased |
+| A second Pebble | It would sort and compact what is only appended and dropped in order. 1261a67a also calls unknown keys in the first one corrupt |
+| **Each replica makes records as it applies entries, into append-only files** | Chosen. No byte is sent and nothing is synced for a commit. It costs five copies of the encoding, and a repair protocol |
+
+The number of a record is part of the replicated state, so all replicas agree on it without talking, and a cursor is just one number for each shelf.
+
+## What follows from it
+- **The log is the feed's write-ahead log.** Records are synced only before a checkpoint or the end of a replica. The first attempt kept a retired shelf's replica running until then.
+  Seed 27 found that the sweep of tombstones erased its log underneath it. The replica now stops at once, and only the erasing waits.
+- **Repair is by offers.** A new keeper cannot know whom to ask, since the atlas forgets a former voter within seconds. Whoever has records knows whom they belong to.
+- **A gap needs a denial from every keeper.** Silence is no gap, so a partition delays a shelf and loses nothing.
+- **A feed's ID is the version of the atlas that created it.** I had assumed one command for each version. A third of the first seeds created two feeds in one, so the second now waits.
+
+## Order
+Each key's changes could be delivered in order, if a take recorded its giver's position and the reader held the taker back until then. That was not built.
+Carts move with every checkout, so nearly every shelf would soon wait for every other, and one stranded shelf would stop the whole feed. Versions already order a key, across deletes too.
+The price is the consumer's: a copy must remember deletes for a while, as the follower does in `T_deleted`.
+
+## The snapshot
+A backup merges all parts by key, which needs a spool. Paging that merge through a cursor fails on real keys: an event's blocks are neighbours and share a shelf, so each page would
+get one shelf's small quota and throw away 399 others. So the shelves' lane counts are compared once, which says which parcels were in flight, and each shelf is then read by itself.
+The two cases that ranks would settle, a lost express give and an object that was passed on, last only for a failover, and spoil the cut instead.
+
+## Pages travel apart from the links
+A page has megabytes, and on a link it would hold up Raft's messages. So keepers are asked over connections of their own, and the core's thread only appends to a buffer.
+The price is that those connections are not relayed: a proxy that cannot reach any keeper of a shelf directly reports it as unreached.
