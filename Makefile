@@ -120,6 +120,7 @@ clients: build
 	$(npm) run bundle -- --check
 	$(npm) test
 	cd clients/python && python3 -B -m unittest
+	go test -count 1 ./internal/shell/typegen -compilers
 
 bundle:
 	$(npm) run bundle

@@ -14,12 +14,17 @@ allow_call(
     need_write = ["stadium/{e}/block/*@{r}"],
 )
 
+signature(
+    "best",
+    args = {"seats": range(1, PARTY + 1)},
+    result = {"block": "int", "row": "int", "first": "int", "seats": "int"},
+    rejects = ["sold out"],
+)
+
 def best(objects, args, ctx):
     """Sells the best seats that are side by side."""
     tickets, plan = objects
     count = args["seats"]
-    if type(count) != "int" or count < 1 or count > PARTY:
-        reject("ask for 1 to %d seats" % PARTY)
     score = min(plan.value)
     if score == FULL:
         reject("sold out")

@@ -16,4 +16,4 @@ def test_the_best_rows_go_first_whichever_block_has_them(t):
     t.rejects("sold out", **buy(1))
 
 def test_a_party_has_a_limit(t):
-    t.rejects("ask for 1 to 4", **buy(5))
+    t.rejects("from 1 to 4", **buy(5))

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "979f0355f8c86e7b"
+const goldenDigest = "55f9dc7601b3d46b"

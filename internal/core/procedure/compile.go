@@ -91,7 +91,7 @@ func (c *compiler) checkDefined(tree *syntax.File) (err error) {
 		case binding == nil || binding.Scope != resolve.Predeclared:
 		case !c.predeclared.Has(id.Name):
 			err = syntax.Error{Pos: id.NamePos, Msg: "undefined: " + id.Name}
-		case c.novelty == "" && isTool(id.Name):
+		case c.novelty == "" && (isTool(id.Name) || id.Name == "signature"):
 			c.novelty = fmt.Sprintf("%s: %s", id.NamePos, id.Name)
 		}
 		return err == nil

@@ -178,15 +178,15 @@ func (c *context) callOf(name string, arguments starlark.Value) (*object.Call, e
 		return nil, fmt.Errorf("module %s has no procedure %s", module, function)
 	}
 	call := &object.Call{Module: strings.Clone(module), Function: strings.Clone(function)}
-	if arguments == starlark.None {
-		return call, nil
+	if arguments != starlark.None {
+		if call.Args, err = c.encode(arguments); err != nil {
+			return nil, fmt.Errorf("args: %w", err)
+		}
 	}
-	encoded, err := c.encode(arguments)
-	if err != nil {
-		return nil, fmt.Errorf("args: %w", err)
+	if module == c.op.Call.Module {
+		err = c.machine.rules.signatures[function].checkArgs(&c.machine.meter, arguments, true)
 	}
-	call.Args = encoded
-	return call, nil
+	return call, err
 }
 
 func splitName(name string) (module, function string, err error) {

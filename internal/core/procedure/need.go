@@ -95,7 +95,7 @@ func (c *context) take(key object.Key, write bool) (*handle, error) {
 	c.lacking = c.lacking || !here
 	if here && mustExist && value.Version == 0 {
 		// The key is left out, since it may come from an object that she cannot read.
-		return nil, rejection("no such object: one that the procedure needs")
+		return nil, rejection(NoSuchObject + ": one that the procedure needs")
 	}
 	return h, nil
 }

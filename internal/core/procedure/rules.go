@@ -20,18 +20,19 @@ const maxRules = 256
 type rulebook struct {
 	allow.Rules
 	priorities map[string]object.Priority // by procedure
+	signatures map[string]*Signature
 	closed     bool
 	namesNeeds bool // some rule has need_write or need_read, though perhaps an empty one
 }
 
 // declare adds the built-in functions that declare rules to a module's environment.
 func (b *rulebook) declare(names starlark.StringDict) starlark.StringDict {
-	for name, add := range map[string]func(starlark.Tuple, []starlark.Tuple) error{"allow_call": b.allowCall, "allow_read": b.allowRead, "priority": b.priority} {
+	for name, add := range map[string]func(starlark.Tuple, []starlark.Tuple) error{"allow_call": b.allowCall, "allow_read": b.allowRead, "priority": b.priority, "signature": b.signature} {
 		names[name] = starlark.NewBuiltin(name, func(_ *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
 			if b.closed {
 				return nil, fmt.Errorf("%s belongs at a module's top level, in its own file", name)
 			}
-			if len(b.Calls)+len(b.Reads)+len(b.priorities) >= maxRules || len(args) > maxRules {
+			if len(b.Calls)+len(b.Reads)+len(b.priorities)+len(b.signatures) >= maxRules || len(args) > maxRules {
 				return nil, fmt.Errorf("a module has at most %d rules", maxRules)
 			}
 			return starlark.None, add(args, kwargs)
@@ -191,6 +192,11 @@ func (b *rulebook) close(procedures map[string]*starlark.Function) error {
 			return fmt.Errorf("priority names %.80q, which is not a procedure of this module", function)
 		}
 	}
+	for _, function := range slices.Sorted(maps.Keys(b.signatures)) {
+		if procedures[function] == nil {
+			return fmt.Errorf("signature names %.80q, which is not a procedure of this module", function)
+		}
+	}
 	return nil
 }
 
@@ -204,7 +210,7 @@ func (b *rulebook) admit(op *object.Operation, values []object.Value, grant *all
 	}
 	for i, key := range op.Named() {
 		if grant.MustExist.Has(i) && values[i].Version == 0 {
-			return rejection("no such object: " + key)
+			return rejection(NoSuchObject + ": " + key)
 		}
 	}
 	return nil
