@@ -84,7 +84,15 @@ type Endpoint struct {
 
 // ListFollowUps returns a page of follow-ups, in the order in which they are due. A limit of 0 gives only the counts.
 func (c *Client) ListFollowUps(ctx context.Context, state FollowUpState, after string, limit int) (FollowUpPage, error) {
+	return c.ListFollowUpsOf(ctx, "", state, after, limit)
+}
+
+// ListFollowUpsOf is ListFollowUps for only the calls that name a key, unless that is empty. The counts are still of all.
+func (c *Client) ListFollowUpsOf(ctx context.Context, key string, state FollowUpState, after string, limit int) (FollowUpPage, error) {
 	query := url.Values{"state": {string(state)}, "after": {after}, "limit": {strconv.Itoa(limit)}}
+	if key != "" {
+		query.Set("key", key)
+	}
 	var page FollowUpPage
 	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/follow-ups?" + query.Encode(), serial: true}, &page)
 	return page, err

@@ -46,7 +46,7 @@ func newFollowUpsCount() *cobra.Command {
 
 // selection picks follow-ups.
 type selection struct {
-	state, target string
+	state, target, key string
 	// unanswered are the shelves that some page has left out.
 	unanswered []uint32
 }
@@ -63,7 +63,7 @@ func addSelectionFlags(cmd *cobra.Command, state client.FollowUpState) *selectio
 // each visits the follow-ups in the order in which they are due, for as long as visit asks for more.
 func (s *selection) each(ctx context.Context, c *client.Client, visit func(client.FollowUp) (more bool)) error {
 	for after := ""; ; {
-		page, err := c.ListFollowUps(ctx, client.FollowUpState(s.state), after, 1000)
+		page, err := c.ListFollowUpsOf(ctx, s.key, client.FollowUpState(s.state), after, 1000)
 		if err != nil {
 			return err
 		}
@@ -100,6 +100,7 @@ func newFollowUpsList() *cobra.Command {
 		Args: exactly(0),
 	}
 	chosen := addSelectionFlags(cmd, client.Pending)
+	cmd.Flags().StringVar(&chosen.key, "key", "", "only the calls that name this `key`")
 	limit := cmd.Flags().Int("limit", 100, "the most to show; 0 for all")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
 		found := []client.FollowUp{}

@@ -1,10 +1,11 @@
 package followup
 
 import (
+	"slices"
+	"sort"
 	"time"
 
-	"sort"
-
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -16,6 +17,8 @@ const LateAfter = object.Millis(5000)
 // entry is a follow-up as its shelf's leader knows it.
 type entry struct {
 	*object.FollowUp
+	// keyBits has the bitsOf each of its keys. A search by key goes over all entries, and seldom has to look further than this.
+	keyBits uint64
 	carrier object.Key
 	addedAt time.Duration // when this leader found it committed
 
@@ -49,7 +52,23 @@ func (x index) treeOf(f *object.FollowUp) *btree.BTreeG[*entry] {
 
 func (x index) len() int { return x.pending.Len() + x.failed.Len() }
 
-func (x index) add(e *entry) { x.treeOf(e.FollowUp).Set(e) }
+func (x index) add(e *entry) {
+	for _, key := range e.Keys {
+		e.keyBits |= bitsOf(key)
+	}
+	x.treeOf(e.FollowUp).Set(e)
+}
+
+func bitsOf(key object.Key) uint64 {
+	hash := xxhash.Sum64String(string(key))
+	return 1<<(hash%64) | 1<<(hash/64%64)
+}
+
+// naming returns a test of whether a follow-up names a key. With no key, all pass.
+func naming(key object.Key) func(*entry) bool {
+	bits := bitsOf(key)
+	return func(e *entry) bool { return key == "" || e.keyBits&bits == bits && slices.Contains(e.Keys, key) }
+}
 
 func (x index) find(f *object.FollowUp) *entry {
 	e, _ := x.treeOf(f).Get(&entry{FollowUp: f})

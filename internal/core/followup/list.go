@@ -45,8 +45,11 @@ func (s *Schedule) Receive(m wire.ShelfMessage) bool {
 }
 
 func (s *Schedule) list(q wire.FollowUpQuery) (found []wire.Carried, more bool) {
-	bytes := 0
+	bytes, chosen := 0, naming(q.Key)
 	for e := range s.inState(q.State, q.After) {
+		if !chosen(e) {
+			continue
+		}
 		if len(found) == q.Limit || bytes >= responseBytes {
 			return found, true
 		}

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "55f9dc7601b3d46b"
+const goldenDigest = "93b08380fd04257d"

@@ -23,7 +23,12 @@ type FollowUpQuery struct {
 	State FollowUpState
 	After object.OpID
 	Limit int
+	// Key, if set, picks only the calls that name it. The counts are still of all.
+	Key object.Key `since:"2"`
 }
+
+// ByKeySince is the cluster version from which a FollowUpQuery may have a key.
+const ByKeySince format.Version = 2
 
 // FollowUpCounts counts follow-ups by state.
 type FollowUpCounts struct {

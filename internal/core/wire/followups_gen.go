@@ -388,62 +388,6 @@ func (z FollowUpCounts) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *FollowUpQuery) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint8(o, uint8(z.State))
-	o, err = z.After.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	o = msgp.AppendInt(o, z.Limit)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *FollowUpQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "State")
-			return
-		}
-		z.State = FollowUpState(zb0002)
-	}
-	bts, err = z.After.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *FollowUpQuery) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.After.Msgsize() + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z FollowUpState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -684,3 +628,152 @@ func (z *FollowUpsResponse) Msgsize() (s int) {
 	s += msgp.BoolSize
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstFollowUpQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.State))
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o = msgp.AppendInt(o, z.Limit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstFollowUpQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		z.State = FollowUpState(zb0002)
+	}
+	bts, err = z.After.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.Limit, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstFollowUpQuery) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.After.Msgsize() + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since2FollowUpQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.State))
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o = msgp.AppendInt(o, z.Limit)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since2FollowUpQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		z.State = FollowUpState(zb0002)
+	}
+	bts, err = z.After.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.Limit, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since2FollowUpQuery) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.After.Msgsize() + msgp.IntSize + z.Key.Msgsize()
+	return
+}
+
+// The shapes of FollowUpQuery.
+type (
+	firstFollowUpQuery  FollowUpQuery
+	since2FollowUpQuery FollowUpQuery
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *FollowUpQuery) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Key == (FollowUpQuery{}).Key {
+		return (*firstFollowUpQuery)(z).MarshalMsg(b)
+	}
+	return (*since2FollowUpQuery)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *FollowUpQuery) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 3 {
+		z.Key = (FollowUpQuery{}).Key
+		return (*firstFollowUpQuery)(z).UnmarshalMsg(b)
+	}
+	return (*since2FollowUpQuery)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *FollowUpQuery) Msgsize() int { return (*since2FollowUpQuery)(z).Msgsize() }

@@ -598,6 +598,7 @@ paths:
           in: query
           description: One that is late is pending too, and has been due for over five seconds.
           schema: {type: string, enum: [pending, late, failed], default: pending}
+        - {name: key, in: query, description: Only the calls that name this key. The counts are still of all. It needs cluster version 2., schema: {type: string}}
         - {name: after, in: query, allowEmptyValue: true, description: The last page's next., schema: {type: string}}
         - {name: limit, in: query, description: 0 gives only the counts., schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
         - $ref: "#/components/parameters/Timeout"

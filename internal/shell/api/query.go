@@ -60,7 +60,7 @@ var routeInputs = map[string]inputs{
 
 	"POST /v1/atlas/recover": {query: params{"since": filled, "assume_stopped": anyText, "outage": anyText}},
 
-	"GET /v1/follow-ups":             {query: params{"state": filled, "after": anyText, "limit": filled}},
+	"GET /v1/follow-ups":             {query: params{"state": filled, "key": filled, "after": anyText, "limit": filled}},
 	"DELETE /v1/follow-ups":          {query: params{"state": filled, "for": filled}},
 	"GET /v1/follow-ups/{id}":        {query: params{"key": filled}},
 	"POST /v1/follow-ups/{id}/retry": {query: params{"carrier": filled}},

@@ -21,6 +21,9 @@ func (s *Handlers) ListFollowUps(x *Request) *problem.Problem {
 	if p != nil {
 		return p
 	}
+	if query.Key != "" && s.backend.Atlas().Format.InUse < node.ByKeySince {
+		return problem.Invalid.Because("follow-ups can be found by key once the cluster's version is %d", node.ByKeySince)
+	}
 	found := s.backend.FollowUps(query, x.Timeout)
 	if p := problem.FromCore(found.Status, ""); p != nil {
 		return p
@@ -53,6 +56,11 @@ func parseFollowUpQuery(x *Request) (q node.FollowUpQuery, p *problem.Problem) {
 		return q, problem.Invalid.Because("limit is a number from 0 to %d", operations.MaxPage)
 	}
 	q = node.FollowUpQuery{State: node.FollowUpState(state), Limit: limit}
+	if key := x.Query("key"); key != "" {
+		if q.Key, err = object.ParseKey(key); err != nil {
+			return q, problem.Invalid.Because("%v", err)
+		}
+	}
 	if after := x.Query("after"); after != "" {
 		q.After, p = parseFollowUpID(after)
 	}
@@ -89,7 +97,7 @@ func (s *Handlers) FollowUpOutcome(x *Request) *problem.Problem {
 		Rejected: outcome.Status != object.Succeeded, Detail: outcome.Detail, Result: operations.AppendJSON(nil, outcome.Result),
 		Versions: []uint64{}, CallContext: operations.DescribeContext(&outcome),
 	}
-	for _, version := range outcome.Versions {
+	for _, version := range outcome.Versions[:len(outcome.Versions)-len(outcome.Found)] { // those of the keys that it names
 		answer.Versions = append(answer.Versions, uint64(version))
 	}
 	return x.AnswerWith(answer)

@@ -1,4 +1,5 @@
 import { Cluster } from "./cluster.js";
+import { showContents } from "./contents.js";
 import { byId, field } from "./dom.js";
 import { Graphs } from "./graphs.js";
 import { History } from "./history.js";
@@ -57,6 +58,7 @@ function follow(key) {
   followed = { key };
   render();
   locate();
+  showContents(key);
 }
 
 async function repeat(task) {

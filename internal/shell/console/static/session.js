@@ -32,17 +32,17 @@ function signIn(refusal) {
   return signingIn;
 }
 
-// get asks for a token until it has one that is accepted.
-export async function get(path) {
+// get asks for a token until it has one that is accepted. The cause of its error is the API's code.
+export async function get(path, reviver) {
   for (;;) {
     while (!sessionStorage.getItem(storageKey)) await signIn("");
     const response = await fetch(path, {
       headers: { Authorization: `Bearer ${sessionStorage.getItem(storageKey)}`, "Fletch-Timeout": "3s" },
       signal: AbortSignal.timeout(5000),
     });
-    const body = await response.json();
+    const body = JSON.parse(await response.text(), reviver);
     if (response.ok) return body;
-    if (response.status !== 401) throw new Error(body.detail);
+    if (response.status !== 401) throw new Error(body.detail, { cause: body.code });
     sessionStorage.removeItem(storageKey);
     await signIn(body.detail);
   }
