@@ -52,5 +52,6 @@ func (r *Router) HotRate(key object.Key) float32 { return r.hot[key].rate }
 
 func (r *Router) forgetStale() {
 	maps.DeleteFunc(r.hot, func(_ object.Key, h heat) bool { return r.env.Now-h.at >= hotFor })
+	maps.DeleteFunc(r.rushes, func(_ object.ShelfID, news rushNews) bool { return r.env.Now-news.at >= rushFor })
 	maps.DeleteFunc(r.fresh, func(_ object.Key, at time.Duration) bool { return r.env.Now-at >= freshFor })
 }

@@ -58,6 +58,7 @@ type Stats struct {
 	wanted map[object.Key]meter // by other regions, lately
 	remote meter                // operations from other regions
 	work   meter
+	rush   rush
 	sample sample
 	// came has the users who have lately come for each object, and served those whose calls succeeded.
 	came, served heads

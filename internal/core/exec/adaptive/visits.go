@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -42,7 +43,7 @@ type visitQueue struct {
 
 // visit sends a request abroad with the objects that it has seen.
 func (p *policy) visit(r *wire.OpRequest, to object.ShelfID) {
-	gap := p.gapFor(r)
+	gap := p.gapFor(r, to)
 	if gap == 0 || p.emptyHanded(r) {
 		p.Counts.Visits++
 		p.sendWithObjects(r, to)
@@ -62,10 +63,14 @@ func (p *policy) visit(r *wire.OpRequest, to object.ShelfID) {
 }
 
 // gapFor is the time between the parcels of visits like a request's, or 0 if it need not share one.
-func (p *policy) gapFor(r *wire.OpRequest) time.Duration {
+// In a rush all of a shelf's hot objects count together, since a sale may be spread over many blocks.
+func (p *policy) gapFor(r *wire.OpRequest, to object.ShelfID) time.Duration {
 	var rate float32
 	for _, hint := range r.ObjectHints {
 		rate = max(rate, hint.Rate)
+	}
+	if rate >= access.Hot {
+		rate = max(rate, p.Router.Rush(to).Demand)
 	}
 	return min(time.Duration(int(rate)/p.Env.Scale.Of(sharedFrom))*time.Millisecond, widestGap)
 }

@@ -1,0 +1,37 @@
+package exec
+
+import (
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// rushFrom is the requests a second for a shelf's hot objects that make a rush. So many reads from all over
+// take a tenth of the holder's thread.
+const rushFrom = 4000
+
+// tellOfHeat counts a request that is being answered, if any of its objects is hot, and says so in the answer.
+func (s *Shelf) tellOfHeat(answer *wire.Answer, keys []object.Key) {
+	answer.Rates = s.Stats.RatesIfHot(keys, s.Env.Now)
+	if answer.Rates == nil {
+		return
+	}
+	var rejected uint32
+	if answer.Outcome.Status == object.Rejected {
+		rejected = 1
+	}
+	s.Stats.HotRequests(1, rejected, s.Env.Now)
+	answer.Rush = s.rush()
+}
+
+// rush is nil unless the shelf is in one. Objects that go to their writers never stay for a rush.
+func (s *Shelf) rush() *wire.Rush {
+	demand, rejections := s.Stats.HotDemand(s.Env.Now)
+	if int(demand) < s.Env.Scale.Of(rushFrom) || s.tours || s.Env.View.Format.InUse < wire.RushesSince {
+		return nil
+	}
+	if s.lastRushAt != s.Env.Now {
+		s.lastRush = &wire.Rush{Demand: demand, Rejections: rejections, Front: s.Leader.Neighbour()}
+		s.lastRushAt = s.Env.Now
+	}
+	return s.lastRush
+}

@@ -1,0 +1,49 @@
+package wire
+
+import (
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go run -C ../../../tools ./encoders $PWD/rush.go rush_gen.go
+//msgp:tuple Rush SharedRead
+
+// RushesSince is the cluster version from which holders tell of rushes, and reads are shared.
+const RushesSince format.Version = 2
+
+// Rush is a holder's word that its shelf's hot objects are in such demand that others should spare it what they can.
+type Rush struct {
+	// Demand is the reads and operations a second on those objects, shared ones included. Rejections is the part that is rejected calls.
+	Demand, Rejections float32
+	// Front is the holder's neighbour at which shared reads should meet last, or 0 if it has none that is fit.
+	Front object.ProxyID
+}
+
+// Stop is a place on a shared read's way. Each message goes to a later one, so none can circle.
+type Stop uint8
+
+// The stops, in order.
+const (
+	AtOrigin Stop = iota
+	AtHub
+	AtFront
+	AtHolder
+)
+
+// SharedRead asks for some objects of one shelf as they are at one instant, on behalf of many readers.
+// Its Answer has a value, a place and a rate for each key. An object whose place is zero was not read.
+type SharedRead struct {
+	Shelf   object.ShelfID
+	ReplyTo ReplyTo
+	Stop    Stop // what its receiver is
+	Keys    []object.Key
+	// Uses has how many readers asked for each key. Calls of all Readers are calls that expect to be rejected.
+	Uses           []uint32
+	Readers, Calls uint32
+}
+
+// Since says that the message is new in that version.
+func (*SharedRead) Since() format.Version { return RushesSince }
+
+// Addressee implements ShelfMessage.
+func (m *SharedRead) Addressee() object.ShelfID { return m.Shelf }
