@@ -71,6 +71,9 @@ func (cs *clients) start(length time.Duration) {
 	if cs.Checkouts > 0 {
 		cs.checkouts(length)
 	}
+	if cs.SellOut > 0 {
+		cs.sellOut(length)
+	}
 	if cs.Chasers > 0 {
 		cs.startChasing(length)
 	}

@@ -52,12 +52,12 @@ func (r *Report) String() string {
 }
 
 func (p *Phase) String() string {
-	rows := []string{"class\tcount\trejected\twrites/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tp50 floors\tp99 floors\tworst 10 s p99\tregional floors\tasked again"}
+	rows := []string{"class\tcount\trejected\twrites/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tp50 floors\tp99 floors\tworst 10 s p99\tregional floors\tasked again\trejected p99"}
 	for _, name := range slices.Sorted(maps.Keys(p.Classes)) {
 		c := p.Classes[name]
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%.0f\t%v\t%v\t%v\t%v\t%.2f\t%.2f\t%v\t%.2f, %.2f\t%d",
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%.0f\t%v\t%v\t%v\t%v\t%.2f\t%.2f\t%v\t%.2f, %.2f\t%d\t%v",
 			name, c.Count, c.Rejected, c.WritesPerS, c.P50Ms, c.P99Ms, c.P999Ms, c.MaxMs, c.P50Floors, c.P99Floors, c.Worst10sP99Ms,
-			c.P50RegionalFloors, c.P99RegionalFloors, c.AskedAgain))
+			c.P50RegionalFloors, c.P99RegionalFloors, c.AskedAgain, c.RejectedP99Ms))
 	}
 	return fmt.Sprintf("%g s, offered %.0f/s, answered %.0f/s, %d unanswered, %.2f%% over 1 s, %d retries, %d throttled\n",
 		p.Seconds, p.OfferedPerS, p.AnsweredPerS, p.Unanswered, 100*p.Over1sShare, p.Retries, p.Throttled) +

@@ -11,12 +11,12 @@ import (
 // clockSlack is how long a follow-up may wait here for this shelf's clocks to agree that it is due.
 const clockSlack = object.Millis(1000)
 
-// attemptFollowUp is attempt for a request to run a follow-up. It looks for no receipt: the
+// screenFollowUp is screen for a request to run a follow-up. It looks for no receipt: the
 // follow-up may run if, and only if, its carrier is here and still has it.
 //
 // The answers that it gives without a run need no commit. They only tell the origin to
 // look at its own shelf again.
-func (x *runner) attemptFollowUp(r *wire.OpRequest, w *Waiter, complete bool) (ended bool) {
+func (x *runner) screenFollowUp(r *wire.OpRequest, w *Waiter, complete bool, run runFunc) (ended bool) {
 	if x.Lacks(r.Op.Keys[r.Op.Step.Carrier]) {
 		return false
 	}
@@ -30,7 +30,7 @@ func (x *runner) attemptFollowUp(r *wire.OpRequest, w *Waiter, complete bool) (e
 	case wall < f.Due()-clockSlack:
 		x.sendBack(r, object.Unavailable)
 	default:
-		return wall >= f.Due() && x.runIfPossible(r, w, complete)
+		return wall >= f.Due() && run(r, w, complete)
 	}
 	return true
 }

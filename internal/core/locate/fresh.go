@@ -21,8 +21,9 @@ func (r *Router) Answered(holder object.ProxyID, a object.Arrow) {
 }
 
 // MaybeRemote reports whether an object seems to be in another region, but has not just answered from there.
+// One in a rush is taken to stay, since the hub could not vouch for each of its operations.
 func (r *Router) MaybeRemote(key object.Key) bool {
-	if at, heard := r.fresh[key]; heard && r.env.Now-at < freshFor {
+	if at, heard := r.fresh[key]; heard && r.env.Now-at < freshFor || r.RushedShelf(key) != 0 {
 		return false
 	}
 	target := r.env.View.Shelf(r.Aim(&wire.Route{Key: key}))

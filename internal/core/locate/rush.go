@@ -33,9 +33,12 @@ func (r *Router) Rush(shelf object.ShelfID) wire.Rush {
 	return news.Rush
 }
 
+// AnyRush reports whether some shelf has lately told of a rush.
+func (r *Router) AnyRush() bool { return len(r.rushes) > 0 }
+
 // RushedShelf is the shelf of an object that is hot and seems to be in a rush, and otherwise 0.
 func (r *Router) RushedShelf(key object.Key) object.ShelfID {
-	if len(r.rushes) == 0 || r.HotRate(key) == 0 {
+	if !r.AnyRush() || r.HotRate(key) == 0 {
 		return 0
 	}
 	shelf := r.Arrows.Place(key).Shelf

@@ -118,6 +118,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	admin.CollectOutages(out, slices.Concat(unfounded, c.server.admin.Surveyor.Recent(&stats), diagnosis.Unrestored(current)))
 	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
 	counter(MetricExpress, stats.Express, "Objects sent to another shelf before their transfer had committed here.")
+	counter("fletch_early_rejections_total", stats.EarlyRejections, "Calls that were rejected without going to their hot objects.")
 	counter(MetricVisits, stats.Visits, "Operations that left for another region.")
 	counter(MetricMigrations, stats.Migrations, "Objects moved to the region that uses them most.")
 	counter(MetricRuns, stats.Runs, "Operations run here.")

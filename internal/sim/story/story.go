@@ -46,6 +46,17 @@ func Run(t *testing.T, story func(s *Stage), settings ...Setting) {
 // RunAt is Run for a cluster that stays at some cluster version.
 func RunAt(t *testing.T, version format.Version, story func(s *Stage), settings ...Setting) {
 	t.Helper()
+	run(t, sim.Options{Build: format.Range{Oldest: format.Oldest, Newest: version}}, story, settings)
+}
+
+// RunLowered is Run for a cluster in which a small load counts as a large one.
+func RunLowered(t *testing.T, thresholds sim.Thresholds, story func(s *Stage), settings ...Setting) {
+	t.Helper()
+	run(t, sim.Options{Thresholds: thresholds}, story, settings)
+}
+
+func run(t *testing.T, options sim.Options, story func(s *Stage), settings []Setting) {
+	t.Helper()
 	t.Parallel()
 	defer func() {
 		switch cause := recover().(type) {
@@ -56,7 +67,7 @@ func RunAt(t *testing.T, version format.Version, story func(s *Stage), settings 
 			panic(cause)
 		}
 	}()
-	options := sim.Options{Seed: *seed, Settings: atlas.DefaultSettings(), Build: format.Range{Oldest: format.Oldest, Newest: version}}
+	options.Seed, options.Settings = *seed, atlas.DefaultSettings()
 	for _, set := range settings {
 		set(&options.Settings)
 	}
