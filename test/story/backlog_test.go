@@ -94,36 +94,43 @@ func TestAFullOriginKeepsTheClientsOfASilentHolder(t *testing.T) {
 }
 
 func TestReadsOfADistantHotObjectPassItsFullHoldersWindow(t *testing.T) {
-	story.Run(t, func(s *story.Stage) {
-		key := s.Create("osaka-2")
-		read := func(at string, length time.Duration) (refused int) {
-			for n := range length / (2 * time.Millisecond) {
-				if n%200 == 0 { // a buyer's answer shows that the holder is not silent
-					s.MustPut(at, key, "0")
-				}
-				for range 4 {
-					s.Machine(at).Read(key, sim.Timeout, func(a node.Answer) {
-						if a.Outcome.Status != object.Succeeded {
-							refused++
-						}
-					})
-				}
-				anchor(s, key)
-				anchor(s, key)
-			}
-			return refused
-		}
-		for range 40 {
-			for range 1200 {
-				s.Machine("osaka-2").Read(key, time.Second, story.Ignore)
-			}
-			s.Advance(2 * time.Millisecond)
-		}
-		s.MustPut("tokyo-1", key, "0") // the answer says that it is hot
-		s.MustPut("osaka-1", key, "0")
-		reportFull(s, "osaka-2")
-		if far, near := read("tokyo-1", 1500*time.Millisecond), read("osaka-1", 1500*time.Millisecond); far > 0 || near == 0 {
-			t.Errorf("%d reads were refused in another region, and %d in the holder's", far, near)
-		}
+	t.Run("at version 1, where those of its own region are refused", func(t *testing.T) {
+		story.RunAt(t, 1, func(s *story.Stage) { readFromAFullHolder(s, true) })
 	})
+	t.Run("in a rush, where those are shared too", func(t *testing.T) {
+		story.Run(t, func(s *story.Stage) { readFromAFullHolder(s, false) })
+	})
+}
+
+func readFromAFullHolder(s *story.Stage, refusesNear bool) {
+	key := s.Create("osaka-2")
+	read := func(at string, length time.Duration) (refused int) {
+		for n := range length / (2 * time.Millisecond) {
+			if n%200 == 0 { // a buyer's answer shows that the holder is not silent
+				s.MustPut(at, key, "0")
+			}
+			for range 4 {
+				s.Machine(at).Read(key, sim.Timeout, func(a node.Answer) {
+					if a.Outcome.Status != object.Succeeded {
+						refused++
+					}
+				})
+			}
+			anchor(s, key)
+			anchor(s, key)
+		}
+		return refused
+	}
+	for range 40 {
+		for range 1200 {
+			s.Machine("osaka-2").Read(key, time.Second, story.Ignore)
+		}
+		s.Advance(2 * time.Millisecond)
+	}
+	s.MustPut("tokyo-1", key, "0") // the answer says that it is hot
+	s.MustPut("osaka-1", key, "0")
+	reportFull(s, "osaka-2")
+	if far, near := read("tokyo-1", 1500*time.Millisecond), read("osaka-1", 1500*time.Millisecond); far > 0 || near > 0 != refusesNear {
+		s.T.Errorf("%d reads were refused in another region, and %d in the holder's", far, near)
+	}
 }

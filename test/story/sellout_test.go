@@ -90,7 +90,9 @@ func (s *sellOut) expectSoldOut(outcome object.Outcome, cart string) {
 
 // withheld submits a call, and keeps the answer to its shared read from its shelf until release is called.
 func (s *sellOut) withheld(op *object.Operation) (call *story.Pending, release func()) {
-	answers := story.Intercept(s.Stage, func(l story.Sent[*wire.Answer]) bool { return l.To.Name == shopper && l.Message.Shelf == s.Shelf(venue) })
+	answers := story.Intercept(s.Stage, func(l story.Sent[*wire.Answer]) bool {
+		return l.To.Name == shopper && l.Message.Shelf == s.Shelf(venue)
+	})
 	call = s.Submit(shopper, op)
 	s.Await("the answer to its read", answers.Any)
 	answers.End()

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "93b08380fd04257d"
+const goldenDigest = "7e83d755b4a2b81e"
