@@ -41,7 +41,7 @@ func (s *Server) tellEpoch(x *exchange) {
 
 // tellID puts the ID of an operation into its answer, as its client wrote it.
 func (x *exchange) tellID() {
-	switch given := x.header("Idempotency-Key"); {
+	switch given := x.writtenID; {
 	case x.OperationID == operations.ID{}:
 	case len(given) > 0:
 		x.Response.Header.SetBytesV("Idempotency-Key", given)

@@ -14,68 +14,65 @@ import (
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
-// These handlers only translate: from a path and headers to a call of the runner, and from its result to an answer.
+// These handlers only translate: from a path and headers to a plan of the runner's. Each leaves a
+// function in the exchange, which makes the answer once the core has replied and the request has succeeded.
 
-func (s *Server) get(x *exchange) *problem.Problem {
-	key, p := x.key()
-	if p != nil {
+func (s *Server) get(x *exchange) (p *problem.Problem) {
+	if x.named, p = x.key(); p != nil {
 		return p
 	}
-	value, p := s.objects.Get(&x.incoming, key)
-	s.describeRun(x)
-	if p != nil {
-		return p
-	}
-	x.setETag(value.Version)
-	x.answer(append(operations.AppendValue(operations.AppendKey(x.scratch.out[:0], key), value), '}'))
+	s.objects.PlanGet(&x.incoming, x.named)
+	x.succeed = (*exchange).answerGet
 	return nil
 }
 
+func (x *exchange) answerGet() {
+	value := x.Reply.Outcome.Got[0]
+	x.setETag(value.Version)
+	x.answer(append(operations.AppendValue(operations.AppendKey(x.scratch.out[:0], x.named), value), '}'))
+}
+
 // write puts or deletes one object.
-func (s *Server) write(x *exchange) *problem.Problem {
-	key, p := x.key()
-	if p != nil {
+func (s *Server) write(x *exchange) (p *problem.Problem) {
+	if x.named, p = x.key(); p != nil {
 		return p
 	}
 	conditions, p := parseConditions(x)
 	if p != nil {
 		return p
 	}
-	run := s.objects.Put
+	x.succeed = (*exchange).answerWrite
 	if x.IsDelete() {
-		run = s.objects.Delete
+		return s.objects.PlanDelete(&x.incoming, x.named, conditions)
 	}
-	version, p := run(&x.incoming, key, conditions)
-	s.describeRun(x)
-	if p != nil {
-		return p
-	}
+	return s.objects.PlanPut(&x.incoming, x.named, conditions)
+}
+
+func (x *exchange) answerWrite() {
+	version := x.Reply.Outcome.Versions[0]
 	if !x.IsDelete() {
 		x.setETag(version)
 	}
-	x.answer(append(operations.AppendVersion(operations.AppendKey(x.scratch.out[:0], key), version), '}'))
-	return nil
+	x.answer(append(operations.AppendVersion(operations.AppendKey(x.scratch.out[:0], x.named), version), '}'))
 }
 
 func (s *Server) txn(x *exchange) *problem.Problem {
-	p := s.objects.Txn(&x.incoming)
-	s.describeRun(x)
-	if p != nil {
-		return p
-	}
+	x.succeed = (*exchange).answerTxn
+	return s.objects.PlanTxn(&x.incoming)
+}
+
+func (x *exchange) answerTxn() {
 	outcome := &x.Reply.Outcome
 	x.answer(operations.AppendTxnAnswer(slices.Grow(x.scratch.out[:0], outcome.Size()+outcome.Size()/16), x.Op, outcome))
-	return nil
 }
 
 func (s *Server) call(x *exchange) *problem.Problem {
-	p := s.objects.Call(&x.incoming, x.Name())
-	s.describeRun(x)
-	if p != nil {
-		return p
-	}
+	x.succeed = (*exchange).answerCall
+	return s.objects.PlanCall(&x.incoming, x.Name())
+}
+
+func (x *exchange) answerCall() {
 	x.answer(operations.AppendCallAnswer(x.scratch.out[:0], x.Op, &x.Reply.Outcome))
-	return nil
 }
 
 func (s *Server) list(x *exchange) *problem.Problem {
@@ -179,7 +176,7 @@ func travel(answer *node.Answer, wait time.Duration) time.Duration {
 
 // explainTime adds Server-Timing for a client that asks.
 func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duration) {
-	if len(x.header("Fletch-Timing")) == 0 {
+	if !x.wantsTiming {
 		return
 	}
 	timing := fmt.Sprintf("travel;dur=%.3f, gather;dur=%.3f, commit;dur=%.3f, total;dur=%.3f",
@@ -193,7 +190,7 @@ func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duratio
 // nameHolder tells a service that asks where to send its next request for the same objects. A user
 // makes too few requests to gain from that, and her limits are counted at each proxy.
 func (s *Server) nameHolder(x *exchange, answer *node.Answer) {
-	if !answer.Direct || x.Identity != nil || len(x.header("Fletch-Direct")) == 0 {
+	if !answer.Direct || x.Identity != nil || !x.wantsHolder {
 		return
 	}
 	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil {

@@ -1,6 +1,8 @@
 package rawio
 
 import (
+	"errors"
+	"os"
 	"sync"
 	"time"
 )
@@ -28,8 +30,11 @@ func (d *lazyDeadline) set(t time.Time) error {
 	return d.setReal(t)
 }
 
-// extend is for a transfer that the real deadline has stopped. It reports whether there is time left.
-func (d *lazyDeadline) extend() bool {
+// extendAfter reports whether a transfer was stopped by the real deadline though there is time left. It may then go on.
+func (d *lazyDeadline) extendAfter(err error) bool {
+	if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.wanted.IsZero() && time.Until(d.wanted) <= 0 {

@@ -24,6 +24,7 @@ type conn struct {
 	in, out transfer
 
 	readBy, writeBy lazyDeadline
+	watch           Watch
 }
 
 // transfer is one direction of a conn.
@@ -104,13 +105,19 @@ func (t *transfer) runUntil(d *lazyDeadline, name string, await func(func(uintpt
 	for {
 		n, err := t.run(name, await, p[done:])
 		done += n
-		if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) || !d.extend() {
+		if !d.extendAfter(err) {
 			return done, err
 		}
 	}
 }
 
-func (c *conn) Read(p []byte) (int, error) { return c.in.runUntil(&c.readBy, "read", c.raw.Read, p) }
+func (c *conn) Read(p []byte) (int, error) {
+	if c.watch.on {
+		return c.watch.read(p)
+	}
+	return c.in.runUntil(&c.readBy, "read", c.raw.Read, p)
+}
+
 func (c *conn) Write(p []byte) (int, error) {
 	return c.out.runUntil(&c.writeBy, "write", c.raw.Write, p)
 }

@@ -27,21 +27,43 @@ func ask[T any](l *loop, limit int, start func(done func(T))) (T, object.Status)
 //
 // The core keeps the timeout too, and explains it better, but cannot while a long
 // round holds it up. A timeout of 0 is none.
-func askWithin[T any](l *loop, limit int, timeout time.Duration, start func(done func(T))) (none T, status object.Status) {
-	q := &question[T]{asker: asker{over: make(chan struct{})}, start: start}
-	if status := l.enqueue(q.put, limit); status != object.Succeeded {
-		return none, status
+func askWithin[T any](l *loop, limit int, timeout time.Duration, start func(done func(T))) (answer T, status object.Status) {
+	over := make(chan struct{})
+	q := &question[T]{
+		start:      start,
+		answered:   func(a T) { answer, status = a, object.Succeeded; close(over) },
+		unanswered: func(why object.Status) { status = why; close(over) },
 	}
-	if status := l.askers.wait(&q.asker, timeout); status != object.Succeeded {
-		return none, status
-	}
-	return q.answer, object.Succeeded
+	q.pose(l, limit, timeout)
+	<-over
+	return answer, status
 }
 
+// question is something that the core is asked. Exactly one of answered and unanswered is called, once, by whoever
+// makes its stage ended. Neither may block.
 type question[T any] struct {
-	asker
-	start  func(done func(T))
-	answer T
+	start      func(done func(T))
+	answered   func(T)
+	unanswered func(object.Status)
+
+	stage  atomic.Uint32
+	askers *askers
+	seat   int
+}
+
+const (
+	queued uint32 = iota
+	begun
+	ended
+)
+
+// pose is askWithin without the wait.
+func (q *question[T]) pose(l *loop, limit int, timeout time.Duration) {
+	q.askers = &l.askers
+	l.askers.enter(q, &q.seat, timeout)
+	if l.enqueue(q.put, limit) != object.Succeeded {
+		q.dismiss()
+	}
 }
 
 // put runs in a round.
@@ -53,83 +75,64 @@ func (q *question[T]) put() {
 
 func (q *question[T]) hear(answer T) {
 	if q.stage.CompareAndSwap(begun, ended) {
-		q.answer, q.status = answer, object.Succeeded
-		close(q.over)
+		q.askers.leave(q.seat)
+		q.answered(answer)
 	}
 }
 
-// asker is a goroutine that waits for the core. Whoever makes its stage ended sets its status, and wakes it.
-type asker struct {
-	stage  atomic.Uint32
-	status object.Status
-	over   chan struct{}
-}
-
-const (
-	queued uint32 = iota
-	begun
-	ended
-)
-
-func (a *asker) dismiss() {
-	switch a.stage.Swap(ended) {
-	case queued:
-		a.status = object.Unavailable
-	case begun:
-		a.status = object.TimedOut
-	default:
+func (q *question[T]) dismiss() {
+	why := object.Unavailable
+	switch q.stage.Swap(ended) {
+	case ended:
 		return
+	case begun:
+		why = object.TimedOut
 	}
-	close(a.over)
+	q.askers.leave(q.seat)
+	q.unanswered(why)
 }
+
+type asker interface{ dismiss() }
 
 // askers share one timer, since the core answers nearly all in time, and Go's timers cost the more, the more there are.
 // The zero value is ready.
 //
 // Invariant: unless no deadline is pending, the timer rings by the earliest, or within sweepGap of it.
 type askers struct {
-	mu        sync.Mutex
-	seats     []seat
-	free      []int // indexes of seats
-	timer     *time.Timer
-	ringsAt   time.Duration // 0 unless the timer is set
-	dismissed bool
+	mu      sync.Mutex
+	seats   []seat
+	free    []int // indexes of seats
+	timer   *time.Timer
+	ringsAt time.Duration // 0 unless the timer is set
 }
 
 type seat struct {
-	asker    *asker // nil if it is free
+	asker    asker // nil if it is free
 	deadline time.Duration
 }
 
-func (s *askers) wait(a *asker, timeout time.Duration) object.Status {
-	deadline := never
+// enter seats an asker, and tells it where before it can be dismissed.
+func (s *askers) enter(a asker, at *int, timeout time.Duration) {
+	taken := seat{a, never}
 	if timeout > 0 {
-		deadline = elapsed() + timeout + leeway
+		taken.deadline = elapsed() + timeout + leeway
 	}
-	at := s.enter(seat{a, deadline})
-	<-a.over
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := len(s.free) - 1; last >= 0 {
+		*at, s.free = s.free[last], s.free[:last]
+		s.seats[*at] = taken
+	} else {
+		*at, s.seats = len(s.seats), append(s.seats, taken)
+	}
+	s.ringBy(taken.deadline)
+}
+
+func (s *askers) leave(at int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seats[at].asker = nil
 	s.free = append(s.free, at)
-	return a.status
-}
-
-func (s *askers) enter(taken seat) (at int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if last := len(s.free) - 1; last >= 0 {
-		at, s.free = s.free[last], s.free[:last]
-		s.seats[at] = taken
-	} else {
-		at, s.seats = len(s.seats), append(s.seats, taken)
-	}
-	if s.dismissed {
-		taken.asker.dismiss()
-	} else {
-		s.ringBy(taken.deadline)
-	}
-	return at
 }
 
 func (s *askers) ringBy(due time.Duration) {
@@ -144,6 +147,13 @@ func (s *askers) ringBy(due time.Duration) {
 }
 
 func (s *askers) dismissDue(now time.Duration) {
+	for _, a := range s.due(now) {
+		a.dismiss()
+	}
+}
+
+// due lists those whose deadlines have come, and sets the timer for the rest.
+func (s *askers) due(now time.Duration) (overdue []asker) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := never
@@ -151,19 +161,12 @@ func (s *askers) dismissDue(now time.Duration) {
 		switch {
 		case seat.asker == nil:
 		case seat.deadline <= now:
-			seat.asker.dismiss()
+			overdue = append(overdue, seat.asker)
 		default:
 			next = min(next, max(seat.deadline, now+sweepGap))
 		}
 	}
 	s.ringsAt = 0
 	s.ringBy(next)
-}
-
-// dismissAll also turns away those who come later.
-func (s *askers) dismissAll() {
-	s.mu.Lock()
-	s.dismissed = true
-	s.mu.Unlock()
-	s.dismissDue(never)
+	return overdue
 }

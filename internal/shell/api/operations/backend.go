@@ -32,3 +32,10 @@ type Backend interface {
 	// Complete reports whether a token that a later result of Atlas lacks may be called unknown.
 	Complete() bool
 }
+
+// Starter is a Backend whose Submit and Read can also be begun without a wait. Each calls done exactly
+// once, on any goroutine, and perhaps before it returns. That must not block.
+type Starter interface {
+	StartSubmit(op *object.Operation, timeout time.Duration, done func(node.Answer))
+	StartRead(key object.Key, who node.Reader, timeout time.Duration, done func(node.Answer))
+}

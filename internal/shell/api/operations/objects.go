@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
@@ -24,9 +25,13 @@ const (
 // Runner runs the requests that read, write and list objects. Every operation
 // passes the window, and every page of a listing takes a slot of its token's.
 //
+// A request on objects takes three steps, so that nothing need wait with it for the core. One of the Plan methods
+// checks it. Run, or else Start, has the core answer it. Conclude says what that answer means.
+//
 // Its caller has checked that the token has a scope for the kind of request, and has its keys from ParseKey.
 type Runner struct {
 	backend Backend
+	starter Starter // nil unless the backend is one
 	clock   *Clock
 	rates   *admit.Rates
 	tracer  *tracing.Tracer // may be nil
@@ -37,64 +42,51 @@ type Runner struct {
 
 // NewRunner takes nil for no tracer.
 func NewRunner(backend Backend, c *Clock, r *admit.Rates, tracer *tracing.Tracer) *Runner {
-	return &Runner{backend: backend, clock: c, rates: r, tracer: tracer, window: admit.NewWindow(), listings: listings{slots: map[string]chan struct{}{}}}
+	starter, _ := backend.(Starter)
+	return &Runner{backend: backend, starter: starter, clock: c, rates: r, tracer: tracer, window: admit.NewWindow(), listings: listings{slots: map[string]chan struct{}{}}}
 }
 
-func (s *Runner) Get(x *Request, key object.Key) (object.Value, *problem.Problem) {
-	x.Connection.BeginOperation()
-	began := time.Now()
-	answer := s.read(x, key)
-	x.Reply, x.Replied, x.Wait = answer, true, time.Since(began)
-	if p := problem.FromRequest(answer.Outcome.Status, answer.Outcome.Detail, answer.RetryAtOnce); p != nil {
-		p.RetryAfter = answer.RetryAfter
-		return object.Value{}, p
-	}
-	value := answer.Outcome.Got[0]
-	if value.Version == 0 {
-		return value, problem.Absent.Because("there is no object %q", key)
-	}
-	return value, nil
+// plan is what a request asks of the core: its Op if it has one, and otherwise a read of key.
+type plan struct {
+	key    object.Key
+	traced bool
+	began  time.Time
+	// The rest is for operations.
+	idGiven   bool
+	canonical *object.Operation // nil if the operation is spelled so already
+	unmet     *problem.Kind     // of a condition that fails
 }
 
-func (s *Runner) read(x *Request, key object.Key) node.Answer {
-	who := node.Reader{Caller: x.Caller(), User: x.Identity != nil, Attempt: x.Attempt}
-	if !s.sample(x) {
-		return s.backend.Read(key, who, x.Timeout)
-	}
-	answer := s.backend.TracedRead(key, who, x.Timeout)
-	x.keepTrace([]object.Key{key}, &answer)
-	return answer
+// PlanGet plans a read. If that succeeds, its outcome has the value.
+func (s *Runner) PlanGet(x *Request, key object.Key) {
+	x.plan = plan{key: key, traced: s.sample(x)}
 }
 
-// Put stores the request's body under a key, and returns its version.
-func (s *Runner) Put(x *Request, key object.Key, conditions []object.Condition) (object.Version, *problem.Problem) {
+// PlanPut plans to store the request's body under a key.
+func (s *Runner) PlanPut(x *Request, key object.Key, conditions []object.Condition) *problem.Problem {
 	body, p := x.Envelope.Body(MaxValueBody)
 	if p != nil {
-		return 0, p
+		return p
 	}
 	r := decode(body)
 	value := r.value()
 	if p := r.end(); p != nil {
-		return 0, p
+		return p
 	}
-	return s.writeOne(x, key, conditions, value)
+	return s.planWrite(x, key, conditions, value)
 }
 
-func (s *Runner) Delete(x *Request, key object.Key, conditions []object.Condition) (object.Version, *problem.Problem) {
-	return s.writeOne(x, key, conditions, nil)
+func (s *Runner) PlanDelete(x *Request, key object.Key, conditions []object.Condition) *problem.Problem {
+	return s.planWrite(x, key, conditions, nil)
 }
 
-func (s *Runner) writeOne(x *Request, key object.Key, conditions []object.Condition, value []byte) (object.Version, *problem.Problem) {
+func (s *Runner) planWrite(x *Request, key object.Key, conditions []object.Condition, value []byte) *problem.Problem {
 	txn := &object.Txn{If: conditions, Put: []object.Put{{Value: value}}}
-	outcome, p := s.Submit(x, &object.Operation{Keys: []object.Key{key}, Writes: 1, Txn: txn}, problem.PreconditionFailed)
-	if p != nil {
-		return 0, p
-	}
-	return outcome.Versions[0], nil
+	return s.planOperation(x, &object.Operation{Keys: []object.Key{key}, Writes: 1, Txn: txn}, &problem.PreconditionFailed)
 }
 
-// Txn runs the transaction in the request's body. If it succeeds, the request has the operation and its outcome.
-func (s *Runner) Txn(x *Request) *problem.Problem {
+// PlanTxn plans the transaction in the request's body.
+func (s *Runner) PlanTxn(x *Request) *problem.Problem {
 	body, p := x.Envelope.Body(MaxTxnBody)
 	if p != nil {
 		return p
@@ -107,8 +99,7 @@ func (s *Runner) Txn(x *Request) *problem.Problem {
 	if p := x.mayRun(op); p != nil {
 		return p
 	}
-	_, p = s.Submit(x, op, problem.ConditionFailed)
-	return p
+	return s.planOperation(x, op, &problem.ConditionFailed)
 }
 
 // mayRun checks a txn's scopes and keys. A condition on a key that it writes is part of
@@ -127,9 +118,13 @@ func (x *Request) mayRun(op *object.Operation) *problem.Problem {
 	return x.MayTouch(op.Keys...)
 }
 
-// Call is txn for a procedure, which is named module.function.
-func (s *Runner) Call(x *Request, name string) *problem.Problem {
-	p := s.runCall(x, name)
+// PlanCall is PlanTxn for a procedure, which is named module.function.
+func (s *Runner) PlanCall(x *Request, name string) *problem.Problem {
+	return s.fineFor(x, s.planCall(x, name))
+}
+
+// fineFor charges a user for a call that has failed by her own doing, and returns its problem.
+func (s *Runner) fineFor(x *Request, p *problem.Problem) *problem.Problem {
 	if p != nil && isCallersDoing(p) {
 		s.rates.Fine(x.Token.Name, (admit.FailedCallCost-1)*x.PerRequest(), time.Now())
 	}
@@ -150,7 +145,7 @@ func isCallersDoing(p *problem.Problem) bool {
 	return p.Status < http.StatusInternalServerError && p.Code != problem.Overloaded.Code
 }
 
-func (s *Runner) runCall(x *Request, name string) *problem.Problem {
+func (s *Runner) planCall(x *Request, name string) *problem.Problem {
 	module, function, _ := strings.Cut(name, ".")
 	if !IsName(module) || function == "" || !utf8.ValidString(function) {
 		return problem.NoProcedure.Because("a procedure is named like module.function, not %.80q", name)
@@ -173,11 +168,7 @@ func (s *Runner) runCall(x *Request, name string) *problem.Problem {
 		return p
 	}
 	op.Prefixes = x.Token.Prefixes
-	outcome, p := s.Submit(x, op, problem.ConditionFailed)
-	if x.Identity != nil {
-		s.rates.Fine(x.Token.Name, admit.AbsentKeyCost*time.Duration(absentKeys(op, &outcome, x.Waited+x.Timeout)), time.Now())
-	}
-	return p
+	return s.planOperation(x, op, &problem.ConditionFailed)
 }
 
 // absentKeys counts the keys that a user's call has left absent. If she has made it end without
@@ -195,12 +186,22 @@ func absentKeys(op *object.Operation, outcome *object.Outcome, timeout time.Dura
 	return count
 }
 
-// Submit gives an operation its ID and runs it. Its caller must have been allowed its keys.
+// Submit takes an operation through all three steps. Its caller must have been allowed its keys.
 func (s *Runner) Submit(x *Request, op *object.Operation, unmet problem.Kind) (object.Outcome, *problem.Problem) {
+	if p := s.planOperation(x, op, &unmet); p != nil {
+		return object.Outcome{}, p
+	}
+	s.Run(x)
+	p := s.concludeOperation(x)
+	return x.Reply.Outcome, p
+}
+
+// planOperation gives an operation its ID.
+func (s *Runner) planOperation(x *Request, op *object.Operation, unmet *problem.Kind) *problem.Problem {
 	id, given, p := x.Envelope.GivenID()
 	switch {
 	case p != nil:
-		return object.Outcome{}, p
+		return p
 	case given:
 		x.OperationID = id
 	default:
@@ -213,26 +214,124 @@ func (s *Runner) Submit(x *Request, op *object.Operation, unmet problem.Kind) (o
 	op.Priority = x.Priority
 	op.Attempt = x.Attempt
 	op.Traced = s.sample(x)
+	x.plan = plan{traced: op.Traced, idGiven: given, unmet: unmet}
+	s.respell(x)
+	return nil
+}
+
+// respell lets an operation's receipt match a retry in any spelling.
+func (s *Runner) respell(x *Request) {
+	op, canonical := x.Op, canonicalOperation(x.Op)
+	x.plan.canonical = canonical
+	if canonical != nil && s.backend.Atlas().Format.InUse >= 2 {
+		op.Canonical = canonical.Fingerprint()
+	}
+}
+
+// Run returns once a planned request has the core's reply.
+func (s *Runner) Run(x *Request) {
+	x.begin()
+	switch {
+	case x.Op != nil:
+		x.Reply = s.window.Submit(s.backend, x.Op, x.Timeout)
+	case x.plan.traced:
+		x.Reply = s.backend.TracedRead(x.plan.key, x.reader(), x.Timeout)
+	default:
+		x.Reply = s.backend.Read(x.plan.key, x.reader(), x.Timeout)
+	}
+}
+
+// CanStart reports whether Start may take Run's place. A large operation must wait for the window.
+func (s *Runner) CanStart(x *Request) bool {
+	return s.starter != nil && !x.plan.traced && (x.Op == nil || x.Op.Size() <= budget.Bulk)
+}
+
+// Start is Run without the wait. The request belongs to the runner until it calls replied, which must not block.
+func (s *Runner) Start(x *Request, replied func()) {
+	x.begin()
+	done := func(reply node.Answer) {
+		x.Reply = reply
+		replied()
+	}
+	if x.Op != nil {
+		s.starter.StartSubmit(x.Op, x.Timeout, done)
+	} else {
+		s.starter.StartRead(x.plan.key, x.reader(), x.Timeout, done)
+	}
+}
+
+func (x *Request) begin() {
 	x.Connection.BeginOperation()
-	began := time.Now()
-	answer := s.run(op, x.Timeout)
-	if answer.Outcome.Status == object.Invalid && !given {
+	x.plan.began = time.Now()
+}
+
+func (x *Request) reader() node.Reader {
+	return node.Reader{Caller: x.Caller(), User: x.Identity != nil, Attempt: x.Attempt}
+}
+
+// Conclude returns the problem of a request that has its reply, or nil if it has succeeded. It may, rarely, wait for the core again.
+func (s *Runner) Conclude(x *Request) *problem.Problem {
+	if x.Op == nil {
+		return x.concludeRead()
+	}
+	p := s.concludeOperation(x)
+	if x.Op.Call == nil {
+		return p
+	}
+	if x.Identity != nil {
+		s.rates.Fine(x.Token.Name, admit.AbsentKeyCost*time.Duration(absentKeys(x.Op, &x.Reply.Outcome, x.Waited+x.Timeout)), time.Now())
+	}
+	return s.fineFor(x, p)
+}
+
+// noteReply takes the reply as final.
+func (x *Request) noteReply() *problem.Problem {
+	x.Replied, x.Wait = true, time.Since(x.plan.began)
+	return problem.FromRequest(x.Reply.Outcome.Status, x.Reply.Outcome.Detail, x.Reply.RetryAtOnce)
+}
+
+func (x *Request) concludeRead() *problem.Problem {
+	if x.plan.traced {
+		x.keepTrace([]object.Key{x.plan.key}, &x.Reply)
+	}
+	if p := x.noteReply(); p != nil {
+		p.RetryAfter = x.Reply.RetryAfter
+		return p
+	}
+	if x.Reply.Outcome.Got[0].Version == 0 {
+		return problem.Absent.Because("there is no object %q", x.plan.key)
+	}
+	return nil
+}
+
+// askAgainIfMisspelled is for a receipt that has a canonical fingerprint which the request did not carry: this proxy may not have
+// heard of version 2 yet, or have only asked for the receipt. Since there is a receipt, this cannot run.
+func (s *Runner) askAgainIfMisspelled(x *Request) {
+	canonical := x.plan.canonical
+	if canonical == nil || x.Reply.Outcome.Status != object.IDReused || canonical.Size() > MaxTxnBody {
+		return
+	}
+	x.Reply = s.window.Submit(s.backend, canonical, max(x.Left(x.plan.began), admit.Leeway))
+}
+
+func (s *Runner) concludeOperation(x *Request) *problem.Problem {
+	op, answer, outcome := x.Op, &x.Reply, &x.Reply.Outcome
+	s.askAgainIfMisspelled(x)
+	if outcome.Status == object.Invalid && !x.plan.idGiven {
 		// Our own ID may be at fault, if the cluster's time has just stepped back.
 		s.clock.invalidate()
 		s.invent(x)
 		op.ID, op.Epoch = x.runningID(), x.OperationID.epoch
-		answer = s.run(op, x.Left(began))
+		s.respell(x)
+		x.Reply = s.window.Submit(s.backend, op, x.Left(x.plan.began))
+		s.askAgainIfMisspelled(x)
 	}
-	wait := time.Since(began)
 	if op.Traced {
-		x.keepTrace(op.Keys, &answer)
+		x.keepTrace(op.Keys, answer)
 	}
-	x.Reply, x.Replied, x.Wait = answer, true, wait
-
-	outcome := answer.Outcome
-	p = problem.FromRequest(outcome.Status, outcome.Detail, answer.RetryAtOnce)
+	p := x.noteReply()
 	if outcome.Status == object.ConditionFailed {
-		p = unmet.Because("%s", p.Detail)
+		p = x.plan.unmet.Because("%s", p.Detail)
 	}
 	if outcome.Status == object.TooOld && outcome.Detail == object.BeforeRecovery {
 		p = beforeRecovery(s.backend.Atlas().Epoch())
@@ -242,35 +341,17 @@ func (s *Runner) Submit(x *Request, op *object.Operation, unmet problem.Kind) (o
 	}
 	if outcome.Status.Ran() {
 		if p != nil {
-			p.Versions = appendVersions(nil, op, &outcome)
+			p.Versions = appendVersions(nil, op, outcome)
 			p.Error = outcome.Error
 		}
 		if outcome.Error && op.User != nil {
 			p.Detail += "; a service token that makes this call is told why"
 		}
-		if p != nil && showsContext(op, &outcome) {
-			p.CallContext = DescribeContext(&outcome)
+		if p != nil && showsContext(op, outcome) {
+			p.CallContext = DescribeContext(outcome)
 		}
 	}
-	return outcome, p
-}
-
-// run submits an operation so that its receipt matches a retry in any spelling.
-func (s *Runner) run(op *object.Operation, timeout time.Duration) node.Answer {
-	began, canonical := time.Now(), canonicalOperation(op)
-	if canonical == nil {
-		return s.window.Submit(s.backend, op, timeout)
-	}
-	if s.backend.Atlas().Format.InUse >= 2 {
-		op.Canonical = canonical.Fingerprint()
-	}
-	answer := s.window.Submit(s.backend, op, timeout)
-	if answer.Outcome.Status != object.IDReused || canonical.Size() > MaxTxnBody {
-		return answer
-	}
-	// The receipt may have a canonical fingerprint that the request did not carry: this proxy may not have heard of
-	// version 2 yet, or have only asked for the receipt. Since there is a receipt, this cannot run.
-	return s.window.Submit(s.backend, canonical, max(timeout-time.Since(began), admit.Leeway))
+	return p
 }
 
 // sample decides whether an operation is traced. Its caller has been admitted by now, so strangers have no say.

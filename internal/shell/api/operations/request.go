@@ -13,7 +13,7 @@ import (
 )
 
 // Request is one request, whatever protocol has carried it. That protocol fills in the first part,
-// authentication the second, and a runner the third. It belongs to one goroutine.
+// authentication the second, and a runner the third. It belongs to one goroutine at a time.
 type Request struct {
 	Envelope   Envelope
 	Connection *admit.Connection
@@ -37,6 +37,7 @@ type Request struct {
 	Replied bool
 	Wait    time.Duration
 	Trace   *tracing.Request // nil unless it is sampled
+	plan    plan
 }
 
 // Envelope is the part of a request that is read only once it is needed.

@@ -1,0 +1,210 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/halden-market/fletch/internal/shell/api/problem"
+	"github.com/halden-market/fletch/internal/shell/rawio"
+)
+
+// post is a regular connection's place with the crew, which serves its ordinary requests: see desk.parse.
+//
+// A request waits tens of milliseconds for the core, and all that it holds meanwhile leaves the processor's caches. So here it
+// holds no goroutine, no buffer and nothing of fasthttp's. The connection's own goroutine only tells the crew when there is input.
+// One job reads the request and starts it, and another answers it. Both take the same steps as Server.handle, admission included.
+// At the first request that is not ordinary, the connection goes back to fasthttp's server, with the bytes that were read.
+//
+// Invariants:
+//   - While busy is set, the connection belongs to one job, or to the request that waits for the core. Otherwise nobody uses it.
+//   - No job begins once there is an ending.
+type post struct {
+	server *Server
+	conn   *conn
+	watch  *rawio.Watch
+	// waiting is the request that the core has.
+	waiting *exchange
+	// These are methods, bound once.
+	readJob, answerJob, replied func()
+
+	mu      sync.Mutex
+	free    sync.Cond // signalled when busy is cleared
+	busy    bool
+	noticed bool // input may have come that no job has been told of
+	ending  ending
+}
+
+// ending says why a connection leaves its post.
+type ending uint8
+
+const (
+	stays ending = iota
+	fellSilent
+	unusualRequest
+	mustClose
+)
+
+// leaveToCrew returns once the connection has ended, is parked, or is no longer regular.
+func (s *Server) leaveToCrew(c *conn) {
+	p := &post{server: s, conn: c, watch: rawio.WatchOf(c.Socket.Conn)}
+	p.free.L = &p.mu
+	p.readJob, p.answerJob = p.read, p.answer
+	p.replied = func() { s.crew.do(p.answerJob) }
+	c.Socket.Rest()
+	p.watch.Begin()
+	defer p.watch.End()
+	p.putOffParking(time.Now())
+	for !p.isOver(p.watch.Await(p.notice)) {
+	}
+	c.parked = p.ending == fellSilent
+	c.regular = p.ending != unusualRequest
+}
+
+func (p *post) putOffParking(now time.Time) {
+	_ = p.conn.Socket.SetReadDeadline(now.Add(p.server.config.Limits.Park))
+}
+
+// notice runs on the connection's goroutine.
+func (p *post) notice(uintptr) (stop bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.ending != stays:
+		return true
+	case p.busy:
+		p.noticed = true
+	default:
+		p.busy = true
+		p.readAgain()
+	}
+	return false
+}
+
+func (p *post) readAgain() {
+	p.noticed = false
+	p.watch.Expect()
+	p.server.crew.do(p.readJob)
+}
+
+// isOver judges why the wait for input has ended. If it reports true, the connection is its goroutine's again.
+func (p *post) isOver(err error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.ending != stays:
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		p.ending = mustClose
+	case p.busy:
+		p.putOffParking(time.Now())
+		return false
+	default:
+		p.ending = fellSilent
+	}
+	for p.busy {
+		p.free.Wait()
+	}
+	return true
+}
+
+// release ends a job that leaves no request waiting.
+func (p *post) release(why ending) {
+	p.conn.Socket.Rest()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.ending = max(p.ending, why)
+	switch {
+	case p.ending != stays:
+		p.busy = false
+		p.free.Signal()
+		_ = p.conn.Socket.SetReadDeadline(time.Unix(1, 0)) // which wakes its goroutine
+	case p.noticed:
+		p.readAgain()
+	default:
+		p.busy = false
+	}
+}
+
+// read is the job that takes the next request, if there is one.
+func (p *post) read() {
+	d := desks.Get().(*desk)
+	defer d.giveBack()
+	s, c := p.server, p.conn
+	input, err := d.fill(c)
+	switch {
+	case len(input) == 0:
+		p.release(p.endingOf(err))
+		return
+	case !c.BeginRequest():
+		p.release(mustClose)
+		return
+	}
+	head, ordinary := d.parse(s, c, input)
+	if !ordinary {
+		c.unread = bytes.Clone(input)
+		p.release(unusualRequest)
+		return
+	}
+	x := s.newExchange(c, &d.ctx)
+	x.chunks = input[len(head):]
+	refusal := s.prepare(x)
+	switch {
+	case refusal != nil:
+		p.send(d, x, refusal)
+	case s.objects.CanStart(&x.incoming):
+		c.Socket.Rest()
+		x.beginPause(head)
+		p.waiting = x
+		s.objects.Start(&x.incoming, p.replied)
+	default:
+		p.send(d, x, s.guarded(x, s.run))
+	}
+}
+
+// endingOf judges a read that gave nothing.
+func (p *post) endingOf(err error) ending {
+	if errors.Is(err, rawio.ErrNoInput) {
+		return stays
+	}
+	return mustClose
+}
+
+// answer is the job that follows the core's reply.
+func (p *post) answer() {
+	d, x := desks.Get().(*desk), p.waiting
+	defer d.giveBack()
+	p.waiting = nil
+	x.endPause(d)
+	p.send(d, x, p.server.guarded(x, p.server.hearReply))
+}
+
+// send concludes an exchange, and writes its answer.
+func (p *post) send(d *desk, x *exchange, failure *problem.Problem) {
+	s, c := p.server, p.conn
+	s.conclude(x, failure)
+	now := time.Now()
+	_ = c.Socket.SetWriteDeadline(now.Add(s.config.Limits.Write))
+	if d.write(c.Conn) != nil || d.ctx.Response.ConnectionClose() {
+		p.release(mustClose)
+		return
+	}
+	s.trackState(c, fasthttp.StateIdle)
+	p.putOffParking(now)
+	if !c.regular {
+		p.release(unusualRequest)
+		return
+	}
+	// TLS may hold the next request already, and then no notice will come.
+	input, err := d.fill(c)
+	if len(input) == 0 {
+		p.release(p.endingOf(err))
+		return
+	}
+	c.unread = bytes.Clone(input)
+	c.Socket.Rest()
+	s.crew.do(p.readJob)
+}
