@@ -46,6 +46,8 @@ type peer struct {
 	member   *member
 	state    atlas.ProxyState
 	fellow   bool
+	// doubtedAt is when the core last said that it may be dead.
+	doubtedAt time.Duration
 
 	packet      *packet
 	hurried     bool
@@ -144,7 +146,7 @@ func (l *links) trustsAsRelay(p *peer) bool {
 	case n.process == nil || n.identity != p.identity:
 		return troubled < oneWay
 	case n.pauses > 0 || n.island != l.member.island:
-		return troubled < 2*oneWay+relayGrace
+		return troubled < 2*oneWay+relayGrace && p.doubtedAt < n.troubleAt
 	case n.poorRelay:
 		return false
 	case n.slowBy > relayLagBy:

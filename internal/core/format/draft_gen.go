@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "7e83d755b4a2b81e"
+const goldenDigest = "8ac1eca07150dc54"

@@ -16,8 +16,8 @@ import (
 const (
 	suspectAfter = 2
 	barTime      = 10 * time.Second
-	// failoverTime is the least time in which a leader can get an operation, fall
-	// silent and be replaced. A quicker change of leader has another cause.
+	// failoverTime is the least time in which a new leader can get an operation, fall silent and be replaced.
+	// A quicker change has another cause, unless it is the first: a leader that has long been busy is missed at once.
 	failoverTime  = 500 * time.Millisecond
 	suspectMemory = time.Minute
 	maxSuspects   = 4 * maxPending
@@ -31,7 +31,7 @@ type losses struct {
 
 // add takes a change of leader, and reports whether the operation may have caused it.
 func (l *losses) add(now time.Duration) bool {
-	counted := now-l.at >= failoverTime
+	counted := l.count == 0 || now-l.at >= failoverTime
 	l.at = now
 	if counted {
 		l.count++

@@ -37,7 +37,53 @@ func (z Incarnation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Rejoin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.For))
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rejoin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		z.For = Incarnation(zb0002)
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Rejoin) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 24
 	o = append(o, 0xdc, 0x0, 0x18)
@@ -95,7 +141,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *firstMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -290,7 +336,7 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Message) Msgsize() (s int) {
+func (z *firstMessage) Msgsize() (s int) {
 	s = 3 + z.Group.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Context) + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
@@ -305,39 +351,258 @@ func (z *Message) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Rejoin) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *since2Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Type)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.LogTerm)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, z.Commit)
+	o = msgp.AppendBool(o, z.Reject)
+	o = msgp.AppendUint64(o, z.RejectHint)
+	o = msgp.AppendBytes(o, z.Context)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
+	}
+	if z.Snapshot == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Snapshot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.CommitTerm)
+	o = msgp.AppendDuration(o, z.Stamp)
+	o = msgp.AppendDuration(o, z.SyncDelay)
+	o, err = z.Wall.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wall")
+		return
+	}
+	o = msgp.AppendInt64(o, int64(z.Epoch))
+	o = msgp.AppendUint64(o, uint64(z.Unsure))
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.For))
-	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, uint64(z.Rejoin.For))
+	o = msgp.AppendUint64(o, z.Rejoin.Index)
+	o = msgp.AppendBool(o, z.Lagging)
+	o = msgp.AppendUint8(o, uint8(z.Fitness))
+	o = msgp.AppendBool(o, z.Full)
+	o = msgp.AppendUint8(o, uint8(z.Pressure))
+	o = msgp.AppendBool(o, z.Fragile)
+	o = msgp.AppendBool(o, z.Early)
+	o = msgp.AppendDuration(o, z.Beat)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Rejoin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *since2Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 25 {
+		err = msgp.ArrayError{Wanted: 25, Got: zb0001}
 		return
 	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "For")
-			return
-		}
-		z.For = Incarnation(zb0002)
+	bts, err = z.Group.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	z.Type, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Type")
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.LogTerm, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LogTerm")
+		return
 	}
 	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Index")
+		return
+	}
+	z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Commit")
+		return
+	}
+	z.Reject, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reject")
+		return
+	}
+	z.RejectHint, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RejectHint")
+		return
+	}
+	z.Context, bts, err = msgp.ReadBytesBytes(bts, z.Context)
+	if err != nil {
+		err = msgp.WrapError(err, "Context")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Entries")
+		return
+	}
+	if cap(z.Entries) >= int(zb0002) {
+		z.Entries = (z.Entries)[:zb0002]
+	} else {
+		z.Entries = make([]Entry, zb0002)
+	}
+	for za0001 := range z.Entries {
+		bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Snapshot = nil
+	} else {
+		if z.Snapshot == nil {
+			z.Snapshot = new(Snapshot)
+		}
+		bts, err = z.Snapshot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+	}
+	z.CommitTerm, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CommitTerm")
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.SyncDelay, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SyncDelay")
+		return
+	}
+	bts, err = z.Wall.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wall")
+		return
+	}
+	{
+		var zb0003 int64
+		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		z.Epoch = Epoch(zb0003)
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsure")
+			return
+		}
+		z.Unsure = Incarnation(zb0004)
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rejoin")
+		return
+	}
+	if zb0005 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+		return
+	}
+	{
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rejoin", "For")
+			return
+		}
+		z.Rejoin.For = Incarnation(zb0006)
+	}
+	z.Rejoin.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rejoin", "Index")
+		return
+	}
+	z.Lagging, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lagging")
+		return
+	}
+	{
+		var zb0007 uint8
+		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fitness")
+			return
+		}
+		z.Fitness = fitness.Level(zb0007)
+	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
+	{
+		var zb0008 uint8
+		zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pressure")
+			return
+		}
+		z.Pressure = budget.Pressure(zb0008)
+	}
+	z.Fragile, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fragile")
+		return
+	}
+	z.Early, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Early")
+		return
+	}
+	z.Beat, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Beat")
 		return
 	}
 	o = bts
@@ -345,7 +610,43 @@ func (z *Rejoin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Rejoin) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+func (z *since2Message) Msgsize() (s int) {
+	s = 3 + z.Group.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Context) + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += z.Entries[za0001].Msgsize()
+	}
+	if z.Snapshot == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Snapshot.Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + z.Wall.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
+
+// The shapes of Message.
+type (
+	firstMessage  Message
+	since2Message Message
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Message) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Beat == (Message{}).Beat {
+		return (*firstMessage)(z).MarshalMsg(b)
+	}
+	return (*since2Message)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Message) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 24 {
+		z.Beat = (Message{}).Beat
+		return (*firstMessage)(z).UnmarshalMsg(b)
+	}
+	return (*since2Message)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Message) Msgsize() int { return (*since2Message)(z).Msgsize() }

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+)
+
+// How long to wait for a silent leader is a bet. Waiting holds up every operation that comes meanwhile, and an
+// election that was not needed holds them up for about one more round trip. So the busier a leader is, the less
+// it is worth waiting for. Only the leader knows how busy it is, so it sets the terms.
+//
+// Each of its messages names its beat: the longest that it will leave any voter without another. Every timer of a
+// follower is a multiple of that beat. It promises a lease of three, and campaigns after three and a half, or later
+// if the leader has lately been irregular. An idle leader's beat is heartbeatEvery, and so is any leader's in its first
+// second. A cause that fells one leader after another therefore gets one quick election, and then only slow ones.
+//
+// A shorter beat shortens the lease, so it is only for groups on whose lease nothing rests: see Leased.
+
+const (
+	// shortestBeat leaves room for a collection of garbage, or for a packet that is sent twice within a continent.
+	shortestBeat = 30 * time.Millisecond
+	// beatWindow is the time over which a leader's work is counted.
+	beatWindow = electionTimeout
+	// A gap between a leader's messages is forgotten in gapMemory times its length.
+	gapMemory = 16
+)
+
+// pulse is a leader's choice of its beat.
+type pulse struct {
+	beat     time.Duration
+	windowAt time.Duration // when the present window began
+	before   uint64        // the work that had been done by then
+}
+
+// NoteWork takes how much a leader has done in its term, and has it beat once for each perBeat of that.
+// Its own delay counts too, since load alone must not cause an election.
+func (g *Group) NoteWork(done uint64, perBeat int) {
+	if g.lead == nil || g.host.Now-g.lead.pulse.windowAt < beatWindow {
+		return
+	}
+	p := &g.lead.pulse
+	worthwhile := (g.host.Now - p.windowAt) * time.Duration(perBeat) / time.Duration(max(done-p.before, 1))
+	// Followers go by the old beat until the next message, and would take more than two of those for silence.
+	longest := min(2*p.beat, heartbeatEvery)
+	*p = pulse{beat: min(max(worthwhile, shortestBeat+2*g.host.Delay), longest), windowAt: g.host.Now, before: done}
+}
+
+// announced is the beat as a message has it.
+func (p *pulse) announced() time.Duration {
+	if p.beat == heartbeatEvery {
+		return 0
+	}
+	return p.beat
+}
+
+// cadence is what a follower knows of its leader's messages.
+type cadence struct {
+	announced time.Duration // see Message.Beat
+	gap       time.Duration // the longest of late
+}
+
+// idleCadence is assumed of a leader that has yet to be heard.
+var idleCadence = cadence{gap: heartbeatEvery}
+
+func (c *cadence) note(gap, announced time.Duration) {
+	c.announced = announced
+	c.gap = min(max(c.gap-gap/gapMemory, gap), 2*heartbeatEvery)
+}
+
+func (c *cadence) beat() time.Duration { return cmp.Or(c.announced, heartbeatEvery) }
+
+// lease is how long a follower that has heard its leader votes for no other.
+func (c *cadence) lease() time.Duration { return c.beat() * (leaseTime / heartbeatEvery) }
+
+// patience is how long the leader may be silent. It is never less than the lease.
+func (c *cadence) patience() time.Duration {
+	return min(c.lease()+c.beat()/2+c.gap*3/2, electionTimeout)
+}
