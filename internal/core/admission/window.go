@@ -39,7 +39,8 @@ const (
 // spare, which evens their rates out. A higher priority waits less, so its windows stay open while
 // those of the lower ones close, at all origins alike.
 //
-// It cannot cut to no purpose, since a holder with a queue is never idle.
+// It cannot cut to no purpose, since a holder with a queue is never idle. Silence is no such signal: a holder
+// that was stopped or replaced has a backlog to work off, and needs its windows wide.
 type Window struct {
 	*Contact
 	target     time.Duration
@@ -47,8 +48,9 @@ type Window struct {
 	first      float64
 	underWay   int
 	trip, wait time.Duration // their averages
-	fullAt     time.Duration // when a wait last passed the target
-	stuck      bool          // a request is overdue, and the holder silent
+	// Waits have passed the target from fullSince to fullAt, with no break of fullFor.
+	fullSince, fullAt time.Duration
+	stuck             bool // a request is overdue, and the holder silent
 }
 
 // Contact is when a holder last answered. The windows of all priorities share it.
@@ -105,11 +107,28 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	}
 	w.trip += (min(trip, time.Second) - w.trip) / memory
 	w.wait += (wait - w.wait) / memory
-	w.heardAt = now
-	w.stuck = false
+	w.Revived(now)
 	if wait > w.target {
+		if !w.Full(now) {
+			w.fullSince = now
+		}
 		w.fullAt = now
 	}
+}
+
+// Revived takes an answer that shows only that the holder serves. One from a new leader is such, since
+// its round trip includes the silence, and all that were sent again have queued at once. TCP has the same rule, Karn's.
+func (w *Window) Revived(now time.Duration) {
+	w.heardAt = now
+	w.stuck = false
+}
+
+// FullFor is how long the holder has been seen to be full, or 0 if it is not.
+func (w *Window) FullFor(now time.Duration) time.Duration {
+	if !w.Full(now) {
+		return 0
+	}
+	return w.fullAt - w.fullSince
 }
 
 // Full reports whether a request has lately waited at the holder for longer than it should.
@@ -118,10 +137,9 @@ func (w *Window) Full(now time.Duration) bool { return w.fullAt != 0 && now-w.fu
 // Strained reports whether the holder is known to be full, or to be silent.
 func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.Full(now) }
 
-// Lost frees the place of a request that is overdue. A holder that is silent so gets ever fewer.
+// Lost frees the place of a request that is overdue. If the holder is silent, it then gets only Probes.
 func (w *Window) Lost(now time.Duration) {
 	w.stuck = w.Silent(now)
-	w.size = max(w.size-deepestCut, leastSize)
 	w.underWay--
 }
 

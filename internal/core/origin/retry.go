@@ -91,6 +91,7 @@ func (t *tracker) hurry(shelf object.ShelfID) {
 		r.misses = 0
 		if t.pending[r.id] != nil && slices.ContainsFunc(r.keys, there) {
 			r.leaderChanged = true
+			r.place.outlasted = true
 			r.resendAt = soon
 			t.blame(r)
 		} else {

@@ -28,21 +28,23 @@ const (
 // pulse is a leader's choice of its beat.
 type pulse struct {
 	beat     time.Duration
-	windowAt time.Duration // when the present window began
+	windowAt time.Duration // when the present window began, or 0
 	before   uint64        // the work that had been done by then
 }
 
-// NoteWork takes how much a leader has done in its term, and has it beat once for each perBeat of that.
+// NoteWork takes how much the proxy has done so far, and has a leader beat once for each perBeat of that.
 // Its own delay counts too, since load alone must not cause an election.
 func (g *Group) NoteWork(done uint64, perBeat int) {
 	if g.lead == nil || g.host.Now-g.lead.pulse.windowAt < beatWindow {
 		return
 	}
 	p := &g.lead.pulse
-	worthwhile := (g.host.Now - p.windowAt) * time.Duration(perBeat) / time.Duration(max(done-p.before, 1))
-	// Followers go by the old beat until the next message, and would take more than two of those for silence.
-	longest := min(2*p.beat, heartbeatEvery)
-	*p = pulse{beat: min(max(worthwhile, shortestBeat+2*g.host.Delay), longest), windowAt: g.host.Now, before: done}
+	if p.windowAt != 0 {
+		worthwhile := (g.host.Now - p.windowAt) * time.Duration(perBeat) / time.Duration(max(done-p.before, 1))
+		// Followers go by the old beat until the next message, and would take more than two of those for silence.
+		p.beat = min(max(worthwhile, shortestBeat+2*g.host.Delay), 2*p.beat, heartbeatEvery)
+	}
+	p.windowAt, p.before = g.host.Now, done
 }
 
 // announced is the beat as a message has it.
