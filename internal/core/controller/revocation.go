@@ -14,7 +14,7 @@ const tellUnreachedEvery = 250 * time.Millisecond
 // unreached lists the shelves that could still run a request with a token that a command has revoked.
 // One that is lost can log nothing, and may serve until its recovery has fenced it. See atlas.Atlas.Revokes.
 func (c *commands) unreached(cmd *command, current *atlas.Atlas) (ids []object.ShelfID) {
-	if current.Revoked < cmd.version || !current.Revokes(cmd.Command) || !cmd.Command.Binds() {
+	if cmd.revokesNothing || current.Revoked < cmd.version || !current.Revokes(cmd.Command) || !cmd.Command.Binds() {
 		return nil
 	}
 	for i := range current.Shelves {
