@@ -48,9 +48,8 @@ type Window struct {
 	first      float64
 	underWay   int
 	trip, wait time.Duration // their averages
-	// Waits have passed the target from fullSince to fullAt, with no break of fullFor.
-	fullSince, fullAt time.Duration
-	stuck             bool // a request is overdue, and the holder silent
+	fullAt     time.Duration // when a wait last passed the target
+	stuck      bool          // a request is overdue, and the holder silent
 }
 
 // Contact is when a holder last answered. The windows of all priorities share it.
@@ -109,9 +108,6 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	w.wait += (wait - w.wait) / memory
 	w.Revived(now)
 	if wait > w.target {
-		if !w.Full(now) {
-			w.fullSince = now
-		}
 		w.fullAt = now
 	}
 }
@@ -121,14 +117,6 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 func (w *Window) Revived(now time.Duration) {
 	w.heardAt = now
 	w.stuck = false
-}
-
-// FullFor is how long the holder has been seen to be full, or 0 if it is not.
-func (w *Window) FullFor(now time.Duration) time.Duration {
-	if !w.Full(now) {
-		return 0
-	}
-	return w.fullAt - w.fullSince
 }
 
 // Full reports whether a request has lately waited at the holder for longer than it should.

@@ -253,7 +253,7 @@ func TestAHolderThatAnswersOnePriorityIsSilentForNone(t *testing.T) {
 	}
 }
 
-func TestASilentHolderGetsEverFewerButNeverNone(t *testing.T) {
+func TestASilentHolderGetsOnlyProbesButNeverNone(t *testing.T) {
 	w, now := newWindow(object.Normal), start
 	var sent []int
 	for range 20 {
@@ -263,8 +263,8 @@ func TestASilentHolderGetsEverFewerButNeverNone(t *testing.T) {
 			w.Lost(now)
 		}
 	}
-	if slices.Reverse(sent); !slices.IsSorted(sent) || sent[0] != 1 || sent[len(sent)-2] > Probes || w.Gap(now) != 0 {
-		t.Errorf("it got %v, the last first", sent)
+	if later := sent[1:]; slices.Min(later) == 0 || slices.Max(later) > Probes || w.Gap(now) != 0 {
+		t.Errorf("it got %v", sent)
 	}
 }
 
@@ -274,7 +274,7 @@ func TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain(t *testing.T) {
 		w.Lost(start)
 	}
 	w.Heard(Patience, 0, start)
-	if sent := fill(&w); sent < FirstSize/2 {
+	if sent := fill(&w); sent < FirstSize {
 		t.Errorf("it got %d", sent)
 	}
 }

@@ -128,3 +128,13 @@ func TestADeafCandidateDoesNotBlockTheOthers(t *testing.T) {
 	g.crash(1)
 	g.commit(g.leader(3, 4, 5), "x")
 }
+
+func TestTurnsBeginAfterTheLastLeader(t *testing.T) {
+	g := five(t)
+	g.prefer(4, 5, 1, 2, 3)
+	g.run(time.Second)
+	g.crash(1)
+	if leader := g.leader(2, 3, 4, 5); leader != 2 {
+		t.Fatalf("%d leads", leader)
+	}
+}
