@@ -126,6 +126,11 @@ func (g *giver) GiveTogether(to object.ShelfID, transfers ...shelf.Transfer) {
 }
 
 func (g *giver) giveAll(id shelf.Lane, transfers []shelf.Transfer) {
+	for _, transfer := range transfers {
+		if !id.Express && transfer.Home == g.pipeline.ID() {
+			g.hooks.Listener.Lending(g.pipeline.Draft.Objects.Get(transfer.Key))
+		}
+	}
 	for len(transfers) > 0 {
 		n := parcelful(g.env.Scale, transfers, func(t shelf.Transfer) int { return g.pipeline.Draft.Objects.Get(t.Key).Size() })
 		g.give(&shelf.Give{Lane: id, Objects: transfers[:n:n]})
