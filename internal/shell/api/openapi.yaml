@@ -1516,7 +1516,7 @@ components:
             additionalProperties: false
             required: [cause, refusing, problem, advice]
             properties:
-              cause: {type: string, enum: [memory, follow_ups_full, follow_ups_late, follow_ups_failed]}
+              cause: {type: string, enum: [memory, follow_ups_full, follow_ups_late, follow_ups_failed, broken_link]}
               refusing: {type: boolean, description: Ordinary writes are refused for it.}
               problem: {type: string}
               advice: {type: string}

@@ -15,7 +15,7 @@ import (
 // Warnings says what is wrong on shelves that serve, worst first. They follow from the
 // cluster's state and not from its answers, so they show even while no client is being refused.
 func Warnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning {
-	warnings := slices.Concat(memoryWarnings(a, cluster), followUpWarnings(cluster))
+	warnings := slices.Concat(memoryWarnings(a, cluster), followUpWarnings(cluster), linkWarnings(a, cluster))
 	refusing := slices.DeleteFunc(slices.Clone(warnings), func(w client.Warning) bool { return !w.Refusing })
 	return append(refusing, slices.DeleteFunc(warnings, func(w client.Warning) bool { return w.Refusing })...)
 }
@@ -79,4 +79,22 @@ func followUpWarnings(cluster *atlas.ClusterStatus) (warnings []client.Warning) 
 		})
 	}
 	return warnings
+}
+
+func linkWarnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning {
+	var pairs []string
+	for _, pair := range cluster.Broken {
+		if first, second := a.Proxy(pair.A), a.Proxy(pair.B); first != nil && second != nil { // the leader's atlas may have more
+			pairs = append(pairs, min(first.Name, second.Name)+" to "+max(first.Name, second.Name))
+		}
+	}
+	if len(pairs) == 0 {
+		return nil
+	}
+	slices.Sort(pairs)
+	return []client.Warning{{
+		Cause:   "broken_link",
+		Problem: fmt.Sprintf("The network is broken from %s. Their messages go round through other proxies, which is slower.", enumerate(pairs)),
+		Advice:  "Check the routes, firewalls and packet sizes (MTU) between their peer ports, in both directions.",
+	}}
 }

@@ -55,7 +55,7 @@ func (f *atlasFetcher) inquire(source *peer, had atlas.Version) {
 	f.inquiry = false
 	now := f.now()
 	if source == nil || !source.healthy() {
-		source = f.table.anyHealthy()
+		source = anyHealthy(f.table.peers)
 	}
 	if source != nil && f.table.atlas.Version == had {
 		f.sender.signal(source.conn, frameInquiry, uint64(had), now)

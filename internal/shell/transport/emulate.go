@@ -21,8 +21,7 @@ const early = 80 * time.Microsecond
 // emulator wraps another output, and holds each batch back for as long as a real
 // network would take to carry it. A link's batches stay in order.
 //
-// Only one hop of any route goes
-// between regions, so a message is delayed once however it is relayed.
+// A message is delayed on each hop between regions, and so once unless it takes a detour.
 // Handshakes are not delayed. base.mu guards it.
 type emulator struct {
 	*base

@@ -28,12 +28,40 @@ func (s *sender) tryForward(f frame, came *peer, now time.Duration) bool {
 		s.counts.Dropped++
 		return true
 	}
-	c := s.table.route(target, came)
+	var c *conn
+	detoured := f.kind == frameDetoured
+	if detoured {
+		c = s.table.onward(target)
+	} else {
+		c, detoured = s.route(target, came, now)
+	}
+	if detoured {
+		f.kind = frameDetoured
+	}
 	if c != nil && s.prepare(c, target, now) {
 		c.out.frame(f)
-		c.hurried = c.hurried || came != nil && came.region == target.region
+		c.hurried = c.hurried || detoured || came == nil || came.region == target.region
 	}
 	return c != nil
+}
+
+// reroute sends another way what an overdue link has not confirmed. The frames for its own peer stay, until that has a detour.
+func (s *sender) reroute(c *conn, now time.Duration) {
+	for frames := c.unconfirmed.take(); len(frames) > 0; {
+		f, rest, _ := cutFrame(frames)
+		// Whence another's frame came is forgotten, so it counts as a neighbour's, which has the fewest ways to go.
+		came := s.table.peer(s.self)
+		if f.from == s.self && f.kind == frameMessages {
+			came = nil
+		}
+		if f.to == c.peer.id && !c.peer.detour.open(now) {
+			c.unconfirmed.keep(frames[:len(frames)-len(rest)])
+			s.seek(c.peer, now)
+		} else if !s.tryForward(f, came, now) {
+			s.park(f, came, now)
+		}
+		frames = rest
+	}
 }
 
 const (

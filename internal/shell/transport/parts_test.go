@@ -52,10 +52,10 @@ func TestOnlyAProxyThatIsUpIsChosenAsRelay(t *testing.T) {
 func TestAFrameFromANeighbourIsNotPassedToANeighbour(t *testing.T) {
 	table := newTable(nil, 2)
 	neighbour, target := table.peer(2), table.peer(5)
-	if table.route(target, nil) != neighbour.conn {
+	if table.guess(target, nil) != neighbour.conn {
 		t.Error("this proxy's own frame does not go through its neighbour")
 	}
-	if table.route(target, neighbour) != nil {
+	if table.guess(target, neighbour) != nil {
 		t.Error("the neighbour's frame could loop")
 	}
 }
@@ -67,7 +67,7 @@ func TestALinkIsNotUsedWhenItIsAboutToBeEnded(t *testing.T) {
 	table.regions[1].relay = relay
 	former.direct = false
 	l.tend(former.conn, former.conn.heard+unwantedAfter-deadAfter)
-	if table.route(former, nil) != relay.conn {
+	if c, _ := (&sender{table: table}).route(former, nil, table.now()); c != relay.conn {
 		t.Error("a frame could be on its way when the other end hangs up")
 	}
 }

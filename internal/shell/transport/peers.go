@@ -44,12 +44,14 @@ type peer struct {
 	direct   bool // in this proxy's region or one of its Raft groups
 	dialOnce bool // a relay could not reach it, so it is worth one attempt to dial
 	cut      bool // by emulation
+	stalled  bool // its last link ended while it was overdue
 
 	conn     *conn
 	dialing  time.Duration // since when, or 0
 	greeting bool          // a hello is out on a connection that this proxy dialed
 	failed   time.Duration // when it last failed to connect or to answer
 	bulk     *bulkQueue
+	detour   detour
 }
 
 // region is the members of one region, and this proxy's ways to them.
@@ -75,7 +77,28 @@ func (p *peer) removed() bool { return p.state == atlas.Removed }
 // silent reports whether the controller has not heard from the peer lately.
 func (p *peer) silent() bool { return p.state == atlas.Down || p.state == atlas.Absent }
 
-func (p *peer) healthy() bool { return p.conn != nil && !p.conn.overdue && !p.conn.retired }
+func (p *peer) linked() bool { return p.conn != nil && !p.conn.retired }
+
+func (p *peer) healthy() bool { return p.linked() && !p.conn.overdue }
+
+// outOfOrder reports whether the link to a peer that should be running is overdue, or has failed and is still needed.
+func (p *peer) outOfOrder() bool {
+	if p.conn != nil {
+		return p.conn.overdue
+	}
+	return p.direct && p.failed != 0 && !p.silent() && !p.removed()
+}
+
+// uses reports whether the cluster version allows a kind of frame.
+func (t *peerTable) uses(kind frameKind) bool { return t.atlas.Format.InUse >= kind.Since() }
+
+// dialOnce asks for one attempt to link to a peer, unless that seems hopeless.
+func (t *peerTable) dialOnce(p *peer, now time.Duration) {
+	if !p.dialOnce && !p.silent() && !p.recentlyFailed(now) {
+		p.dialOnce = true
+		t.wake()
+	}
+}
 
 func (t *peerTable) wants(p *peer) bool {
 	return p.id != t.self && !p.removed() && (p.direct || p.dialOnce || t.regions[p.region].relay == p)
@@ -205,9 +228,10 @@ func (t *peerTable) currentAtlas() (a *atlas.Atlas, replaced <-chan struct{}) {
 	return t.atlas, t.replaced
 }
 
-func (t *peerTable) anyHealthy() (chosen *peer) {
+// anyHealthy draws one of the peers that are healthy, if there is any.
+func anyHealthy(peers []*peer) (chosen *peer) {
 	seen := 0
-	for _, p := range t.peers {
+	for _, p := range peers {
 		if p.healthy() {
 			seen++
 			if rand.IntN(seen) == 0 {
@@ -227,6 +251,7 @@ func (t *peerTable) hangUp(p *peer, why error) {
 		t.log.Info("link lost", "peer", p.name, "reason", why)
 	}
 	p.conn.socket.abort()
+	p.stalled = p.conn.overdue
 	p.conn = nil
 	t.wake()
 }

@@ -32,8 +32,10 @@ type conn struct {
 
 	born, heard, spoke time.Duration
 	used               time.Duration // for anything but pings
-	pinged             time.Duration // the oldest unanswered ping, or 0
-	ponged             time.Duration
+	pinged, ponged     time.Duration
+	padded             time.Duration
+	pingDue            bool // the next batch ends with a ping
+	unconfirmed        unconfirmed
 	rtt                time.Duration
 	watch              *time.Timer // runs while a ping is unanswered
 	slowSince          time.Duration
@@ -86,12 +88,20 @@ type sender struct {
 // send queues one of this proxy's own messages.
 func (s *sender) send(target *peer, m wire.Message) {
 	now, to := s.now(), target.id
-	if c := s.table.route(target, nil); c == nil {
+	c, detoured := s.route(target, nil, now)
+	if c == nil {
 		s.park(frame{frameMessages, s.self, to, wire.Append(nil, m)}, nil, now)
-	} else if s.prepare(c, target, now) {
-		c.out.message(s.self, to, m)
-		c.hurried = c.hurried || target.region == s.table.home || wire.Urgent(m)
+		return
 	}
+	if !s.prepare(c, target, now) {
+		return
+	}
+	if detoured {
+		c.out.frame(frame{frameDetoured, s.self, to, wire.Append(nil, m)})
+	} else {
+		c.out.message(s.self, to, m)
+	}
+	c.hurried = c.hurried || target.region == s.table.home || wire.Urgent(m)
 }
 
 // prepare readies a link to take a frame for target, if it has room.
@@ -100,9 +110,7 @@ func (s *sender) prepare(c *conn, target *peer, now time.Duration) bool {
 		s.counts.Dropped++
 		return false
 	}
-	if c.peer != target && c.pinged == 0 && now-c.ponged > probeEvery {
-		s.ping(c, now)
-	}
+	c.pingDue = c.pingDue || now-c.pinged > probeDirectEvery || c.peer != target && now-c.pinged > probeEvery
 	c.used = now
 	s.touch(c, now)
 	return true
@@ -117,14 +125,30 @@ func (s *sender) touch(c *conn, now time.Duration) {
 	}
 }
 
-// signal queues a control frame. These may exceed maxQueued, within reason, or
-// a link that is merely full would pass for dead.
+// signal queues a control frame for the link's other end.
 func (s *sender) signal(c *conn, kind frameKind, number uint64, now time.Duration) {
-	if c.out.size()+c.socket.backlogged() < 2*maxQueued {
+	if s.prepareControl(c, now) {
 		c.out.signal(kind, number)
-		c.hurried = true
-		s.touch(c, now)
 	}
+}
+
+// pass queues a search or its answer.
+func (s *sender) pass(c *conn, f frame, now time.Duration) {
+	s.pad(c, now)
+	if s.prepareControl(c, now) {
+		c.out.frame(f)
+	}
+}
+
+// prepareControl readies a link to take a control frame. These may exceed maxQueued,
+// within reason, or a link that is merely full would pass for dead.
+func (s *sender) prepareControl(c *conn, now time.Duration) bool {
+	if c.out.size()+c.socket.backlogged() >= 2*maxQueued {
+		return false
+	}
+	c.hurried = true
+	s.touch(c, now)
+	return true
 }
 
 // Requests that cross between regions have a long way to go anyhow, so on a link
@@ -163,6 +187,7 @@ func (s *sender) flush() {
 		c.wrote = now
 		c.dirty = false
 		c.hurried = false
+		s.track(c, now)
 		s.output.write(c, c.out.seal())
 	}
 	clear(s.dirty[len(lingering):])

@@ -57,6 +57,9 @@ func (l *Links) upkeep() {
 			p.dialing = now
 			l.spawn(func() { l.dialer.redial(p) })
 		}
+		if p.outOfOrder() {
+			l.sender.seek(p, now) // even with nothing new to send: frames may be unconfirmed, and the status names the pair
+		}
 	}
 	l.sender.retryParked(now)
 	l.sender.flush()
@@ -74,15 +77,18 @@ func (l *Links) tend(c *conn, now time.Duration) {
 	silence, quiet := now-c.heard, now-min(c.heard, c.spoke)
 	busy := now-c.used < pingIdleAfter
 	c.retired = silence > retiredAfter && !l.table.wants(c.peer)
+	unanswered := c.unconfirmed.oldestPing()
+	trailing := unanswered == 0 && len(c.unconfirmed.frames) > 0 && now-c.wrote > probeDirectEvery // no ping has followed them
 	switch {
-	case c.pinged != 0 && min(now-c.pinged, silence) > deadAfter:
+	case unanswered != 0 && min(now-unanswered, silence) > deadAfter:
 		c.peer.failed = now
 		l.table.hangUp(c.peer, errSilent)
 	case silence > unwantedAfter:
 		l.table.hangUp(c.peer, errUnwanted)
-	case c.overdue, busy && quiet > pingBusyAfter, quiet > pingIdleAfter && l.table.wants(c.peer):
+	case c.overdue, trailing, busy && quiet > pingBusyAfter, quiet > pingIdleAfter && l.table.wants(c.peer):
 		l.sender.ping(c, now)
 	case !busy:
 		c.out.shrink(0)
+		c.unconfirmed.take()
 	}
 }

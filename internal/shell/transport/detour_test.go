@@ -1,0 +1,129 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+)
+
+// Each message is sent only once, and into the broken link.
+func TestMessagesGoAroundABrokenPair(t *testing.T) {
+	layouts := map[string]struct {
+		regions       []string
+		first, second []int // positions among the nodes
+	}{
+		"a region of two":      {repeat(2, "a", "b"), []int{0}, []int{1}},
+		"a proxy and a region": {repeat(2, "a", "b"), []int{0}, []int{2, 3}},
+		"two regions":          {repeat(2, "a", "b", "c"), []int{0, 1}, []int{2, 3}},
+		"all regions but one":  {repeat(1, "a", "b", "c", "d", "e", "f", "g"), []int{0}, []int{1, 2, 3, 4, 5}},
+	}
+	for name, layout := range layouts {
+		for fault, limits := range map[string][2]int64{"cut": {1, 1}, "one way": {1, 0}, "large packets": {4000, 4000}} {
+			t.Run(name+", "+fault, func(t *testing.T) {
+				t.Parallel()
+				c := planCluster(t, layout.regions...)
+				pick := func(positions []int) (nodes []*node) {
+					for _, i := range positions {
+						nodes = append(nodes, c.nodes[i])
+					}
+					return nodes
+				}
+				c.runWithCable(pick(layout.first), pick(layout.second)).limit(limits[0], limits[1])
+				for _, from := range c.nodes {
+					for _, to := range c.nodes {
+						from.Send(to.id, &replica.Message{Index: 1, Context: make([]byte, 30_000)})
+					}
+					from.Flush()
+				}
+				for _, from := range c.nodes {
+					for _, to := range c.nodes {
+						eventually(t, "all arrive", func() bool { return from == to || to.has(from, 1) })
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestABrokenPairIsNamedUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, "a", "a", "b")
+	one, other := c.node(1), c.node(2)
+	wire := c.runWithCable([]*node{one}, []*node{other})
+	wire.limit(4000, 4000) // handshakes and pings pass
+	link := func() *conn {
+		one.mu.Lock()
+		defer one.mu.Unlock()
+		return one.table.peer(other.id).conn
+	}
+	first := link()
+	one.Send(other.id, &replica.Message{Context: make([]byte, 30_000)})
+	one.Flush()
+	eventually(t, "the pair is named, though it has linked anew", func() bool {
+		now := link()
+		return now != nil && now != first && one.now()-now.born > upkeepEvery && slices.Equal(one.Detoured(), []object.ProxyID{other.id})
+	})
+	wire.limit(0, 0)
+	eventually(t, "the link is used again", func() bool { return len(one.Detoured()) == 0 && one.linked() })
+}
+
+func TestADeadProxyHasNoDetour(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, "a", "a", "b").run()
+	n := c.node(1)
+	c.node(2).kill()
+	var d detour
+	eventually(t, "it is sought", func() bool {
+		n.tell(c.node(2), 1)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		d = n.table.peer(2).detour
+		return d.misses > 3
+	})
+	if d.via != nil {
+		t.Errorf("it has one through %d", d.via.id)
+	}
+}
+
+func TestADetouredFrameTakesNoSecondDetour(t *testing.T) {
+	table := newTable(nil, 3, 4)
+	s, target, now := &sender{base: table.base, table: table}, table.peer(2), table.now()
+	target.detour.answered(table.peer(4), now)
+	for kind, want := range map[frameKind]bool{frameMessages: true, frameDetoured: false} {
+		if got := s.tryForward(frame{kind, 5, target.id, nil}, table.peer(3), now); got != want {
+			t.Errorf("a frame of kind %d is sent on: %v", kind, got)
+		}
+	}
+}
+
+func TestWhatADoubtedRelayHasNotConfirmedGoesAnotherWay(t *testing.T) {
+	table, out := newTable(nil, 3, 4), &tape{}
+	l := &Links{base: table.base, table: table, sender: &sender{base: table.base, table: table, output: out}}
+	relay := table.peer(3)
+	table.regions[1].relay = relay
+	for index := range uint64(2) {
+		l.Send(5, &replica.Message{Index: index})
+		l.mu.Lock()
+		l.sender.ping(relay.conn, l.now())
+		l.sender.flush()
+		if index == 0 {
+			l.sender.pong(relay.conn, relay.conn.pinged, l.now())
+		}
+		out.frames = nil
+		l.mu.Unlock()
+	}
+	l.Doubt(relay.id)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var again []Envelope
+	for _, f := range out.frames {
+		if f.kind.hasMessages() {
+			again = must(f.decode(again))
+		}
+	}
+	if len(again) != 1 || again[0].Message.(*replica.Message).Index != 1 || len(table.peer(4).conn.unconfirmed.frames) == 0 {
+		t.Errorf("these were sent again: %v", again)
+	}
+}
