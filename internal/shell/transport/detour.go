@@ -33,6 +33,7 @@ type detour struct {
 	via           *peer
 	since         time.Duration // when the answers began that have come without a break
 	sought, found time.Duration // the last search and the last answer
+	asked         time.Duration // the peer's last search for this proxy
 	misses        int           // searches since that answer
 }
 
@@ -41,6 +42,9 @@ func (d *detour) answeredWithin(limit, now time.Duration) bool {
 }
 
 func (d *detour) open(now time.Duration) bool { return d.answeredWithin(detourLife, now) }
+
+// wanted reports whether the peer is seeking a detour too.
+func (d *detour) wanted(now time.Duration) bool { return d.asked != 0 && now-d.asked < detourLife }
 
 // answered takes a frameFound. It keeps to one way for as long as it can, because a change lets messages overtake each other.
 func (d *detour) answered(via *peer, now time.Duration) {
@@ -119,6 +123,7 @@ func (s *sender) onSeek(came *conn, f frame, now time.Duration) {
 		return
 	}
 	if f.to == s.self {
+		origin.detour.asked = now
 		s.pass(came, frame{frameFound, s.self, f.from, f.body}, now)
 		return
 	}
@@ -145,7 +150,7 @@ func (s *sender) onFound(came *conn, f frame, now time.Duration) {
 		return
 	}
 	target.detour.answered(came.peer, now)
-	if target.conn != nil && target.conn.overdue {
+	if target.conn != nil && target.broken(now) {
 		s.reroute(target.conn, now)
 	}
 	s.retryParked(now)

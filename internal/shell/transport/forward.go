@@ -54,9 +54,8 @@ func (s *sender) reroute(c *conn, now time.Duration) {
 		if f.from == s.self && f.kind == frameMessages {
 			came = nil
 		}
-		if f.to == c.peer.id && !c.peer.detour.open(now) {
+		if f.to == c.peer.id && (!c.peer.broken(now) || !c.peer.detour.open(now)) {
 			c.unconfirmed.keep(frames[:len(frames)-len(rest)])
-			s.seek(c.peer, now)
 		} else if !s.tryForward(f, came, now) {
 			s.park(f, came, now)
 		}

@@ -81,10 +81,16 @@ func (p *peer) linked() bool { return p.conn != nil && !p.conn.retired }
 
 func (p *peer) healthy() bool { return p.linked() && !p.conn.overdue }
 
-// outOfOrder reports whether the link to a peer that should be running is overdue, or has failed and is still needed.
-func (p *peer) outOfOrder() bool {
-	if p.conn != nil {
-		return p.conn.overdue
+// brokenAfter is longer than TCP takes to make up for a lost packet.
+const brokenAfter = 500 * time.Millisecond
+
+// broken reports whether the link to a peer that should be running has stalled, or has failed and is still needed.
+//
+// One that is overdue may only be full. Going around that would reorder a group's appends, and have them all sent again.
+// But bytes keep arriving at both ends of a full link. So it is broken once this end hears nothing, or the other end seeks a detour.
+func (p *peer) broken(now time.Duration) bool {
+	if c := p.conn; c != nil {
+		return c.overdue && (now-c.heard > brokenAfter || c.ponged == 0 || p.detour.wanted(now))
 	}
 	return p.direct && p.failed != 0 && !p.silent() && !p.removed()
 }

@@ -8,7 +8,7 @@ import "time"
 // The usual way is the link to the target if one should stand, and otherwise a relay in its region. While that
 // way is out of order a detour is sought (detour.go), and until one is found the frame takes any way that might do.
 func (s *sender) route(target, came *peer, now time.Duration) (c *conn, detoured bool) {
-	if target.healthy() {
+	if target.linked() && !target.broken(now) {
 		return target.conn, false
 	}
 	if !target.direct && !target.linked() {
@@ -30,7 +30,7 @@ func (s *sender) route(target, came *peer, now time.Duration) (c *conn, detoured
 // goes to a neighbour only if it did not come from one, so it cannot loop.
 func (t *peerTable) guess(target, came *peer) *conn {
 	if target.linked() {
-		return target.conn // it may only be slow, and going around would not make it faster
+		return target.conn // which keeps the frame, in case a detour is found
 	}
 	if c := t.onward(target); c != nil {
 		return c

@@ -57,7 +57,7 @@ func (l *Links) upkeep() {
 			p.dialing = now
 			l.spawn(func() { l.dialer.redial(p) })
 		}
-		if p.outOfOrder() {
+		if p.broken(now) {
 			l.sender.seek(p, now) // even with nothing new to send: frames may be unconfirmed, and the status names the pair
 		}
 	}
