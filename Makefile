@@ -100,6 +100,11 @@ quiet-1 quiet-2: quiet-%:
 root: build
 	@$(call tagged,root,-v -parallel 4,$(call tagged_folders,root))
 
+# Narrow, lossy and broken links at full size, in about 20 minutes. It needs root too.
+.PHONY: stress
+stress: build
+	go test -C test/network -tags root -count 1 -timeout 60m -v -parallel 3 -run CostsTwoSeconds -stress
+
 # The audit has its own module, so that it can share no code with what it checks.
 bin/audit:
 	go build -C audit -o ../bin/audit .

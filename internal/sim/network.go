@@ -28,6 +28,7 @@ type Watcher func(from, to *Machine, m wire.Message) bool
 
 type network struct {
 	noise    Noise
+	links    links
 	dialTime time.Duration
 	watchers []*Watcher
 }
@@ -116,7 +117,11 @@ func (c *Cluster) send(p *process, id object.ProxyID, m wire.Message) {
 	if c.options.Encode || wire.Bulky(m) {
 		e.encoded = wire.Append(nil, m)
 	}
-	at := c.now + c.delay(p.machine, to.machine)
+	at, arrives := c.arrival(p, to.machine, m)
+	if !arrives {
+		c.traceMessage("lost", p.life, to, m)
+		return
+	}
 	if c.rng.chance(c.noise.Repeat) {
 		c.eventQueue.add(at+c.rng.scale(time.Millisecond, c.noise.Late), e)
 	}

@@ -39,6 +39,7 @@ const (
 	freezePlanStream
 	needPlanStream
 	feedStream
+	linkPlanStream
 )
 
 func newRng(seed, stream uint64) rng {

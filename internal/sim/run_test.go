@@ -87,6 +87,7 @@ func TestSomeSeedsDrawEachKindOfFault(t *testing.T) {
 	for seed := range uint64(1000) {
 		plan := Draw(seed)
 		plan.DrawFreezes() // as fletch-lab sim does
+		plan.DrawLinkFaults()
 		for _, fault := range slices.Compact(slices.Sorted(slices.Values(plan.Faults))) {
 			drawn[fault]++
 		}

@@ -122,23 +122,78 @@ func TestATravellersSpilledReceiptIsFoundFromItsHome(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
 		s.Deploy("osaka-1", "ledger", ledgerSource)
-		visit := func(op *object.Operation) {
-			for range 20 { // the block is busy, so it stays
-				s.Submit("osaka-2", s.WriteOp(block, "1"))
-			}
-			s.Succeeded(s.Do("frankfurt-2", op))
+		call := func(function, args string) *object.Operation {
+			return s.Call("ledger", function, []object.Key{cart, block}, nil, []byte(args))
+		}
+		for range 3 {
+			keepBusy(s, "osaka-2", block)
 			s.Advance(300 * time.Millisecond)
 		}
-		add := s.Call("ledger", "add", []object.Key{cart}, nil, nil)
-		visit(add)
-		for range 3 {
-			visit(s.Call("ledger", "report", []object.Key{cart, block}, nil, []byte("200000")))
+		add := call("add", "")
+		calls := []*story.Pending{s.Submit("frankfurt-2", add)}
+		s.Advance(10 * time.Millisecond)
+		for _, size := range []string{"135000", "135000", "135000"} { // these wait for the cart, and run in the same visit
+			calls = append(calls, s.Submit("osaka-2", call("report", size)))
+		}
+		s.Finish(calls...)
+		s.Advance(time.Second)
+		if at := s.Holder(cart); at.Region != "frankfurt" {
+			t.Fatalf("the cart is at %s", at.Name)
 		}
 		lookups := story.Watch(s, story.All[*wire.Lookup])
-		visit(add)
+		s.Succeeded(s.Do("frankfurt-2", add))
 		s.Expect("frankfurt-2", cart, "1")
 		if !lookups.Any() {
 			t.Error("the receipt had not been left behind")
 		}
 	})
+}
+
+// keepBusy has an object stay where it is, so that others come to it.
+func keepBusy(s *story.Stage, at string, key object.Key) {
+	for range 20 {
+		s.Submit(at, s.WriteOp(key, "1"))
+	}
+}
+
+// A cart goes to one of two busy objects for each operation: abroad, or on its neighbours' shelves. Each ID is made
+// a few operations before it is used, as in a backlog. At the end every operation is sent again.
+func TestAnOperationCostsNoMoreForItsObjectsHistory(t *testing.T) {
+	for name, hosts := range map[string][2]string{"abroad": {"osaka-2", "virginia-2"}, "at home": {"frankfurt-1", "frankfurt-3"}} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				const count, backlog = 60, 4
+				cart, blocks := s.Create("frankfurt-2"), [2]object.Key{s.Create(hosts[0]), s.Create(hosts[1])}
+				s.Deploy("osaka-1", "ledger", ledgerSource)
+				moves, largest := 0, 0
+				story.Watch(s, func(l story.Sent[*wire.Parcel]) bool {
+					for _, o := range l.Message.Parcel.Objects {
+						if o.Key == cart {
+							moves++
+							largest = max(largest, o.Size())
+						}
+					}
+					return false
+				})
+				lookups := story.Watch(s, story.All[*wire.Lookup])
+				var adds []*object.Operation
+				for i := range count + backlog {
+					adds = append(adds, s.Call("ledger", "add", []object.Key{cart, blocks[i%2]}, nil, nil))
+					keepBusy(s, hosts[0], blocks[0])
+					keepBusy(s, hosts[1], blocks[1])
+					if i >= backlog {
+						s.Succeeded(s.Do("frankfurt-2", adds[(i-backlog)^3])) // each four in reverse
+					}
+					s.Advance(300 * time.Millisecond)
+				}
+				if moves < count/2 || largest > 1000 || lookups.Any() {
+					t.Errorf("in %d moves the cart had up to %d bytes; lookups: %v", moves, largest, lookups.Any())
+				}
+				for _, add := range adds[:count] {
+					s.Succeeded(s.Do("seoul-1", add))
+				}
+				s.Expect("frankfurt-2", cart, "60")
+			})
+		})
+	}
 }

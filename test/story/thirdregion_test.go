@@ -7,7 +7,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -71,13 +70,10 @@ func TestARetryGoesAroundACutThatNoVoterReports(t *testing.T) {
 
 func TestAThirdRegionWritesObjectsFromBothSidesOfACut(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, 342, "a write to both does not succeed") {
-		return
-	}
 	s := story.Sized(t, 3, 2)
 	west, east := s.Create("osaka-2"), s.Create("tokyo-2")
 	s.Advance(2 * time.Second)
-	cutRegions(s, "osaka", "tokyo")
+	s.Break(s.In("osaka"), s.In("tokyo"))
 	s.Advance(5 * time.Second)
 	s.Expect("seoul-1", west, "0")
 	s.Expect("seoul-1", east, "0")

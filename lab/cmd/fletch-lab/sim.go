@@ -189,6 +189,7 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 		plan = sim.DrawWith(seed, c.thresholds == "low")
 	}
 	plan.DrawFreezes()
+	plan.DrawLinkFaults()
 	plan.Resize(c.regions, c.proxies)
 	plan.Load.FollowUps = cmp.Or(c.followUps, plan.Load.FollowUps)
 	if c.feeds {

@@ -1,0 +1,70 @@
+//go:build root
+
+package main
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+var stress = flag.Bool("stress", false, "run the cases at full size")
+
+const (
+	brokenPair = "-regions osaka,tokyo,seoul,frankfurt -far 0.5 "
+	neighbours = brokenPair + "-counters 500 -mix read,write,pair "
+	twoRegions = brokenPair + "-counters 30 -mix read,write,visit "
+	lostRegion = "-objects 50000 -mbit 20 -fault kill:tokyo -during 110s "
+)
+
+// The limit here only tells an operation that is answered during the fault from one that waits for its end.
+func TestABadNetworkStopsNothing(t *testing.T) {
+	const briefly = "-before 2s -during 18s -limit 10s "
+	runCases(t, map[string]string{
+		"a cut between neighbours":          briefly + neighbours + "-fault cut:osaka-1:osaka-2",
+		"large packets between two regions": briefly + twoRegions + "-fault mtu:osaka:tokyo",
+		"a drain over narrow links":         briefly + "-regions osaka,tokyo,seoul,frankfurt -objects 2000 -value 3000 -mbit 10 -fault drain:tokyo",
+	})
+}
+
+func TestABadNetworkCostsTwoSecondsAtMost(t *testing.T) {
+	if !*stress {
+		t.Skip("`make stress` runs this")
+	}
+	runCases(t, map[string]string{
+		"a lost region":                     lostRegion,
+		"a lost region, with BBR":           lostRegion + "-tcp bbr",
+		"a lost region, with loss":          lostRegion + "-mbit 0 -loss 1",
+		"a lost region, at 100 Mbit":        lostRegion + "-mbit 100",
+		"a lost region, at 1,000 Mbit":      lostRegion + "-mbit 1000",
+		"a lost region, with deep queues":   lostRegion + "-buffer 1s",
+		"a drain":                           lostRegion + "-fault drain:tokyo",
+		"a cut between neighbours":          neighbours + "-fault cut:osaka-1:osaka-2",
+		"one way between neighbours":        neighbours + "-fault oneway:osaka-1:osaka-2",
+		"a cut between two regions":         twoRegions + "-fault cut:osaka:tokyo",
+		"large packets between two regions": twoRegions + "-fault mtu:osaka:tokyo",
+		"ten minutes of visits, then loss":  "-counters 30 -mix visit -rate 200 -before 10m -growth 1.2 -fault loss:1 -during 30s",
+	})
+}
+
+func runCases(t *testing.T, cases map[string]string) {
+	program := filepath.Join(t.TempDir(), "network")
+	if _, err := command(t.Context(), "go", "build", "-o", program, "."); err != nil {
+		t.Fatal(err)
+	}
+	for name, flags := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play := exec.CommandContext(t.Context(), program, strings.Fields("-fletch ../../bin/fletch "+flags)...)
+			play.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+			output, err := play.CombinedOutput()
+			t.Logf("%s:\n%s", flags, output)
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
