@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/flow"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -17,9 +17,8 @@ const (
 	outboxLimit = 8192    // parcels on one lane
 	firstWindow = 512     // parcels sent again at once
 	probeLimit  = 8       // the same, when the taker is merely silent
-	// flightBytes is how much of a backlog may be on the way to one shelf at once.
-	// More would overflow the link, which heartbeats share.
-	flightBytes = 8 << 20
+	// flightBytes bounds the memory of the parcels on the way to one shelf, however fast its links are.
+	flightBytes = flow.Most
 	// resendAfter, plus a round trip, is how long a taker may stay silent before
 	// parcels are sent again, and stalledAfter before it is given no more.
 	resendAfter  = 400 * time.Millisecond
@@ -132,18 +131,18 @@ func (g *giver) giveAll(id shelf.Lane, transfers []shelf.Transfer) {
 		}
 	}
 	for len(transfers) > 0 {
-		n := parcelful(g.env.Scale, transfers, func(t shelf.Transfer) int { return g.pipeline.Draft.Objects.Get(t.Key).Size() })
+		n, _ := fill(g.env.Scale.Of(parcelBytes), transfers, func(t shelf.Transfer) int { return g.pipeline.Draft.Objects.Get(t.Key).Size() })
 		g.give(&shelf.Give{Lane: id, Objects: transfers[:n:n]})
 		transfers = transfers[n:]
 	}
 }
 
-// parcelful is how many things from the start of a list go into one parcel.
-func parcelful[T any](scale env.Scale, list []T, size func(T) int) (n int) {
-	for bytes := 0; n < len(list) && bytes < scale.Of(parcelBytes); n++ {
+// fill takes things from the start of a list until some room is used up, and returns their number and size.
+func fill[T any](room int, list []T, size func(T) int) (n, bytes int) {
+	for ; n < len(list) && bytes < room; n++ {
 		bytes += size(list[n])
 	}
-	return n
+	return n, bytes
 }
 
 func (g *giver) give(change *shelf.Give) {

@@ -136,7 +136,7 @@ func (k *Inventories) Answer(to object.ProxyID, m *wire.ReadInventory, replica *
 	page := &wire.Inventory{Successor: m.Successor, Shelf: m.Source.Shelf, After: m.After}
 	switch inventory := k.find(m); {
 	case inventory != nil:
-		page.Items, page.Through = inventory.Page(m.After, k.env.Scale.Of(pageKiB)<<10)
+		page.Items, page.Through = inventory.Page(m.After, min(m.Bytes, pageKiB<<10))
 		if m.WithSummary {
 			page.Summary = inventory.Summary()
 		}

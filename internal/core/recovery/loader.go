@@ -13,8 +13,6 @@ const (
 	partBytes = 256 << 10
 	// arrowBytes is about what a name or a forward adds to one, beside its key.
 	arrowBytes = 16
-	// partsInFlight keeps a plan's pace from depending on how far apart the successor's replicas are.
-	partsInFlight = 4
 	// namesPerTick bounds one round of the core, during which a leader sends no heartbeat.
 	// It is not scaled, since at a few names a tick a recovery would take minutes.
 	namesPerTick = 8 << 10
@@ -28,10 +26,9 @@ type Loader struct {
 	env    *env.Env
 	leader *custody.Leader
 
-	reader     *reader  // nil until the atlas has the inputs, and once the last part is proposed
-	planner    *planner // nil until the summaries have come
-	spoiled    bool     // the inputs are of no use
-	committing int      // the parts that are proposed, and not yet committed
+	reader  *reader  // nil until the atlas has the inputs, and once the last part is proposed
+	planner *planner // nil until the summaries have come
+	spoiled bool     // the inputs are of no use
 }
 
 // NewLoader returns the loader for a leader's term.
@@ -57,8 +54,8 @@ func (l *Loader) Tick() {
 	if l.planner == nil {
 		l.beginPlan(inputs)
 	}
-	if l.planner != nil && l.committing < partsInFlight && l.leader.MayLoad() {
-		l.load(nextPart(l.leader.Draft, l.planner, l.reader, l.env.Scale.Of(partBytes)))
+	if room := l.leader.BulkRoom(l.leader.ID()); l.planner != nil && room > 0 && l.leader.MayLoad() {
+		l.load(nextPart(l.leader.Draft, l.planner, l.reader, min(room, l.env.Scale.Of(partBytes))))
 	}
 	l.reader.ask()
 	l.spoiled = l.spoiled || l.reader.gone()
@@ -113,10 +110,9 @@ func (l *Loader) load(part *shelf.Revival) {
 	if part == nil {
 		return
 	}
-	l.committing++
 	l.leader.Do(shelf.Change{Revive: part})
+	l.leader.BulkSent(l.leader.ID(), part.Msgsize())
 	l.leader.OnCommit(custody.Urgent, func() {
-		l.committing--
 		// The log gets all the keys, because the atlas lists only so many, and not for ever.
 		if r := &part.Report; len(part.Objects)+r.Buckets > 0 {
 			l.env.Log.Warn("recovered", "successor", l.leader.ID(), "revived", r.Revived.Keys, "absent", r.Absent.Keys, "lost", r.Lost.Keys, "buckets", r.Buckets)

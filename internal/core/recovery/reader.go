@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/flow"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -40,8 +41,9 @@ type stream struct {
 	request wire.ReadInventory
 	summary *shelf.Summary // nil until the first page has come
 	items   []shelf.Item
-	ended   bool // no page follows
-	refill  int  // the next page is asked for once there are no more items than this
+	ended   bool        // no page follows
+	window  flow.Window // sizes its pages
+	refill  int         // the next page is asked for once there are no more items than this
 
 	wantedAt, askedAt time.Duration // when that was first and last done; 0 if it has not been
 	turn, misses      int           // the replica that is asked, and the requests since the last page
@@ -79,7 +81,10 @@ func (r *reader) ask() {
 		if s.wantedAt != 0 {
 			s.turn++
 			s.misses++
+			s.window = flow.Window{} // another replica, and so another way
 		}
+		s.request.Bytes = min(s.window.Size(), r.env.Scale.Of(pageKiB)<<10)
+		s.window.Sent(s.request.Bytes)
 		s.wantedAt, s.askedAt = cmp.Or(s.wantedAt, now), now
 		if replicas := r.replicas(s); len(replicas) > 0 {
 			r.env.Send(replicas[s.turn%len(replicas)], new(s.request))
@@ -108,9 +113,14 @@ func (r *reader) onPage(m *wire.Inventory) {
 	case m.Summary != nil && r.inputs.Supersede(m.Summary.PlannedFrom):
 		*s = stream{request: s.request, summary: &shelf.Summary{}, ended: true}
 	case s.summary != nil || m.Summary != nil:
+		if s.misses == 0 {
+			s.window.Confirmed(s.request.Bytes, r.env.Now-s.askedAt)
+		} else {
+			s.window.Lost() // this may answer any of the requests
+		}
 		s.request.After, s.request.WithSummary = m.Through, false
 		*s = stream{
-			request: s.request, summary: cmp.Or(s.summary, m.Summary), turn: s.turn,
+			request: s.request, summary: cmp.Or(s.summary, m.Summary), turn: s.turn, window: s.window,
 			items: slices.Concat(s.items, m.Items), ended: m.Through == "", refill: len(m.Items) / 2,
 		}
 	}

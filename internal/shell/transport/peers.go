@@ -51,6 +51,7 @@ type peer struct {
 	greeting bool          // a hello is out on a connection that this proxy dialed
 	failed   time.Duration // when it last failed to connect or to answer
 	bulk     *bulkQueue
+	arrival  *arrival // the last snapshot from it
 	detour   detour
 }
 

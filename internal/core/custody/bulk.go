@@ -1,0 +1,96 @@
+package custody
+
+import (
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/flow"
+	"github.com/halden-market/fletch/internal/core/locate"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// maxFlushes bounds the flushes that wait for followers. The senders of further ones time out.
+const maxFlushes = 4096
+
+// flusher is what bulk needs of the Raft group.
+type flusher interface {
+	Flush() (index uint64)
+	Flushed(index uint64) bool
+}
+
+// bulk paces the work that goes through shelves' logs and that no client waits for. Package flow has the rule.
+//
+// What is given to a shelf crosses more links than the one to its leader, since both shelves log it. A commit says
+// nothing of the two followers that it did not wait for, yet their links carry other shelves' commits. So a step
+// of such work counts as under way until it is flushed: until this shelf's followers have it, and then the other's.
+// The work then goes at the pace of the slowest link that it takes.
+//
+// Nothing here outlives the term. A new leader goes on from what its log has, and sends again at most a window.
+type bulk struct {
+	env      *env.Env
+	router   *locate.Router
+	pipeline *pipeline
+	group    flusher
+
+	steps   map[object.ShelfID]*flow.Steps // by the shelf that the work is for
+	last    uint64                         // the number of the last step, for any shelf
+	flushes []flush                        // oldest first
+}
+
+type flush struct {
+	index uint64
+	then  func()
+}
+
+func newBulk(e *env.Env, router *locate.Router, p *pipeline, group flusher) bulk {
+	return bulk{env: e, router: router, pipeline: p, group: group, steps: map[object.ShelfID]*flow.Steps{}}
+}
+
+func (b *bulk) stepsFor(to object.ShelfID) *flow.Steps {
+	if b.steps[to] == nil {
+		b.steps[to] = &flow.Steps{}
+	}
+	return b.steps[to]
+}
+
+// BulkRoom is how many more bytes of bulk a shelf, which may be this one, can be given now.
+func (b *bulk) BulkRoom(to object.ShelfID) int { return b.stepsFor(to).Room(b.env.Now) }
+
+// BulkSent counts a step that has just been made in the draft, or sent.
+func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
+	b.last++
+	step := b.last
+	b.stepsFor(to).Sent(step, bytes, b.env.Now)
+	b.afterFlush(func() {
+		if to == b.pipeline.ID() || b.env.View.Format.InUse < wire.FlushSince {
+			b.stepsFor(to).Confirmed(step, b.env.Now)
+		} else {
+			b.router.SendToShelf(&wire.Flush{From: b.pipeline.ID(), To: to, Term: b.pipeline.Term, Step: step})
+		}
+	})
+}
+
+func (b *bulk) onFlush(m *wire.Flush) {
+	b.afterFlush(func() { b.router.SendToShelf(&wire.Flushed{From: m.To, To: m.From, Term: m.Term, Step: m.Step}) })
+}
+
+func (b *bulk) onFlushed(m *wire.Flushed) {
+	if m.Term == b.pipeline.Term {
+		b.stepsFor(m.From).Confirmed(m.Step, b.env.Now)
+	}
+}
+
+// afterFlush has advance call then, once the followers have all changes so far.
+func (b *bulk) afterFlush(then func()) {
+	b.pipeline.OnCommit(Urgent, func() {
+		if len(b.flushes) < maxFlushes {
+			b.flushes = append(b.flushes, flush{b.group.Flush(), then})
+		}
+	})
+}
+
+func (b *bulk) advance() {
+	for len(b.flushes) > 0 && b.group.Flushed(b.flushes[0].index) {
+		b.flushes[0].then()
+		b.flushes = b.flushes[1:]
+	}
+}

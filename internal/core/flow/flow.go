@@ -1,0 +1,77 @@
+// Package flow paces bulk: the transfers that no client waits for, such as snapshots, a follower's
+// backlog, and the objects of a shelf that retires or is recovered.
+//
+// Bulk may use all of a link, but must not stand in line before a heartbeat or a checkout. So its budget is a
+// time and not a size: it may keep up a queue of Target. Each sender has a Window, and sees the queue as
+// the excess of its round trips over the shortest. All who cross the same link see the same queue. So they
+// share one budget for each pair of regions, without knowing of each other or of the link's speed.
+package flow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// Target is the queue that bulk may cause.
+	Target = 30 * time.Millisecond
+	// A window is at least Least bytes, so that every transfer ends, and at most Most, which bounds its memory.
+	Least = 16 << 10
+	Most  = 8 << 20
+	// creep is how slowly a sender at Least comes to accept a longer way: by 1 ms in this many.
+	creep = 500
+)
+
+// Window bounds the bytes that one sender has under way. The zero value is ready to use, and starts at Least.
+//
+// Over one round trip, its size is multiplied by (base+Target)/(base+queue). On a full link the
+// size is the rate times base+queue, so that one step leaves a queue of Target, whatever the rate and the
+// distance. This is the rule of FAST TCP, with a target in time as in LEDBAT. While there is no queue to speak of, the size doubles.
+type Window struct {
+	extra        int           // its size beyond Least
+	flying, peak int           // the bytes under way, and the most that have been
+	base         time.Duration // the shortest round trip, or 0
+	// recent has the last round trips. Their least counts, since a queue delays them all and a hiccup only some.
+	recent [3]time.Duration
+}
+
+// Over returns a window for a way whose round trip without a queue is known. A sender that found
+// that out for itself would take the queue of those before it for part of the way.
+func Over(roundTrip time.Duration) Window { return Window{base: roundTrip} }
+
+// Size is how many bytes may be under way.
+func (w *Window) Size() int { return Least + w.extra }
+
+// Room is how many more may be sent now. The last piece may exceed it.
+func (w *Window) Room() int { return w.Size() - w.flying }
+
+// Sent counts bytes that leave.
+func (w *Window) Sent(bytes int) {
+	w.flying += bytes
+	w.peak = max(w.peak, w.flying)
+}
+
+// Confirmed counts bytes that have arrived, and takes the time from their sending until that was known.
+func (w *Window) Confirmed(bytes int, took time.Duration) {
+	w.flying -= bytes
+	took = w.filter(max(took, 1))
+	if w.extra == 0 && w.base != 0 {
+		w.base += took * time.Duration(min(bytes, Least)) / Least / creep
+	}
+	w.base = min(cmp.Or(w.base, took), took)
+	growth := bytes
+	if queue := took - w.base; queue > Target/2 {
+		growth = min(bytes, int(int64(bytes)*int64(Target-queue)/int64(took)))
+	}
+	// A window that was never filled has not been tried.
+	w.extra = max(0, min(w.Size()+growth, 2*w.peak, Most)-Least)
+}
+
+func (w *Window) filter(took time.Duration) time.Duration {
+	w.recent = [...]time.Duration{took, cmp.Or(w.recent[0], took), cmp.Or(w.recent[1], took)}
+	return slices.Min(w.recent[:])
+}
+
+// Lost gives up on all that is under way, and starts again at Least.
+func (w *Window) Lost() { *w = Over(w.base) }

@@ -1,0 +1,45 @@
+package flow
+
+import "time"
+
+// Patience is how long a sender waits for any confirmation before it takes all that is under way for lost.
+const Patience = 3 * time.Second
+
+// Steps is a Window for a sender whose pieces have rising numbers, and are confirmed up to a number.
+type Steps struct {
+	window Window
+	flying []step        // oldest first
+	moved  time.Duration // when a step was last confirmed, or was sent with none before it
+}
+
+type step struct {
+	number uint64
+	bytes  int
+	at     time.Duration
+}
+
+// Room is how many more bytes may be sent now.
+func (s *Steps) Room(now time.Duration) int {
+	if now-s.moved > Patience { // or it has been idle, and what it knew of the way is old
+		s.flying = nil
+		s.window.Lost()
+	}
+	return s.window.Room()
+}
+
+// Sent counts a step that leaves.
+func (s *Steps) Sent(number uint64, bytes int, now time.Duration) {
+	if len(s.flying) == 0 {
+		s.moved = now
+	}
+	s.flying = append(s.flying, step{number, bytes, now})
+	s.window.Sent(bytes)
+}
+
+// Confirmed counts the steps up to a number as arrived.
+func (s *Steps) Confirmed(number uint64, now time.Duration) {
+	for ; len(s.flying) > 0 && s.flying[0].number <= number; s.flying = s.flying[1:] {
+		s.window.Confirmed(s.flying[0].bytes, now-s.flying[0].at)
+		s.moved = now
+	}
+}

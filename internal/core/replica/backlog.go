@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/halden-market/fletch/internal/core/flow"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// backlog paces the appends for a follower that is catching up while others make the quorum. Raft
+// would send megabytes at once, on the link that the heartbeats and commits of other groups use.
+//
+// It only delays and regroups appends. Whatever the link's delay, the follower is also sent as
+// much as the log grows by, so it is never further behind for being paced.
+type backlog struct {
+	waiting *Message // one append, of all the entries that wait; nil if none do
+	steps   flow.Steps
+	credit  int // bytes that the log has grown by since entries were last sent
+}
+
+// sendAppend sends an append of Raft's, or adds it to its follower's backlog.
+func (g *Group) sendAppend(to object.ProxyID, m *Message) {
+	b := &g.lead.follower(to).backlog
+	switch w := b.waiting; {
+	case w != nil && w.Index+uint64(len(w.Entries)) == m.Index:
+		m.Index, m.LogTerm, m.Entries = w.Index, w.LogTerm, append(w.Entries, m.Entries...)
+		b.waiting = m
+	case len(m.Entries) > 0 && m.Index < g.vote.Commit && g.catchingUp(to) && g.replicating(to):
+		b.waiting = m
+	default:
+		b.waiting = nil // if there was one, Raft has gone back, and will make it again
+		g.lead.pacer.send(to, m)
+	}
+	g.sendBacklog(to, b)
+}
+
+// catchingUp reports whether a follower is behind, and no commit waits for it.
+func (g *Group) catchingUp(id object.ProxyID) bool { return g.lead.pacer.usual != 0 && !g.healthy(id) }
+
+// replicating reports whether Raft sends a follower each entry as it comes.
+func (g *Group) replicating(id object.ProxyID) bool {
+	return g.progress(id).State == tracker.StateReplicate
+}
+
+// sendBacklog sends as much of a follower's backlog as there is room for.
+func (g *Group) sendBacklog(to object.ProxyID, b *backlog) {
+	for b.waiting != nil {
+		room := max(b.steps.Room(g.host.Now), b.credit)
+		if !g.catchingUp(to) {
+			room = batchBytes
+		}
+		if room <= 0 {
+			return
+		}
+		m, bytes := b.cut(min(room, batchBytes))
+		b.credit = max(b.credit-bytes, -batchBytes)
+		b.steps.Sent(m.Index+uint64(len(m.Entries)), bytes, g.host.Now)
+		g.lead.pacer.send(to, m)
+	}
+	b.credit = 0
+}
+
+// cut takes an append of about some size from the front.
+func (b *backlog) cut(size int) (front *Message, bytes int) {
+	w, n := b.waiting, 0
+	for ; n < len(w.Entries) && bytes < size; n++ {
+		bytes += len(w.Entries[n].Data)
+	}
+	front = new(*w)
+	front.Entries = w.Entries[:n:n]
+	w.Index, w.LogTerm, w.Entries = front.Entries[n-1].Index, front.Entries[n-1].Term, w.Entries[n:]
+	if len(w.Entries) == 0 {
+		b.waiting = nil
+	}
+	return front, bytes
+}
+
+// creditBacklogs tells them that the log has grown.
+func (l *leadership) creditBacklogs(bytes int) {
+	for _, f := range l.followers {
+		if f.backlog.waiting != nil {
+			f.backlog.credit += bytes
+		}
+	}
+}
+
+// Flush sends every follower the entries that are held back for a batch. It returns an index for Flushed.
+func (g *Group) Flush() (index uint64) {
+	if g.lead != nil {
+		for _, id := range g.config.Members() {
+			g.lead.pacer.sendHeld(id, g.lead.pacer.of(id))
+		}
+	}
+	return g.applied
+}
+
+// Flushed reports whether the entries up to an index have left the links: whether every
+// follower has them that answers, and that is sent each entry as it comes.
+func (g *Group) Flushed(index uint64) bool {
+	return g.lead != nil && !slices.ContainsFunc(g.config.Members(), func(id object.ProxyID) bool {
+		f := g.lead.follower(id)
+		answers := f.heard != 0 && g.host.Now-f.heard < abandonedAfter && !f.lagging
+		return id != g.host.Self && f.acked.any < index && answers && g.replicating(id)
+	})
+}

@@ -1,0 +1,37 @@
+package wire
+
+import (
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+//go:generate go run -C ../../../tools ./encoders $PWD/flush.go flush_gen.go
+//msgp:tuple Flush Flushed
+
+// FlushSince is the cluster version from which a Flush may be sent.
+const FlushSince format.Version = 2
+
+// Flush follows some bulk to a shelf. It asks for a Flushed once that shelf's followers have all that it has logged so far.
+// Both only set a pace: see custody/bulk.go.
+type Flush struct {
+	From, To   object.ShelfID
+	Term, Step uint64 // the sender's
+}
+
+// Flushed answers a Flush.
+type Flushed struct {
+	From, To   object.ShelfID
+	Term, Step uint64
+}
+
+// Since implements format.Added.
+func (*Flush) Since() format.Version { return FlushSince }
+
+// Since implements format.Added.
+func (*Flushed) Since() format.Version { return FlushSince }
+
+// Addressee implements ShelfMessage.
+func (m *Flush) Addressee() object.ShelfID { return m.To }
+
+// Addressee implements ShelfMessage.
+func (m *Flushed) Addressee() object.ShelfID { return m.To }
