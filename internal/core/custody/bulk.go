@@ -5,6 +5,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/flow"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -52,8 +53,10 @@ func (b *bulk) stepsFor(to object.ShelfID) *flow.Steps {
 	return b.steps[to]
 }
 
-// BulkRoom is how many more bytes of bulk a shelf, which may be this one, can be given now.
-func (b *bulk) BulkRoom(to object.ShelfID) int { return b.stepsFor(to).Room(b.env.Now) }
+// BulkRoom is how many more bytes of bulk a shelf, which may be this one, can be given in this tick.
+func (b *bulk) BulkRoom(to object.ShelfID) int {
+	return b.stepsFor(to).RoomEach(replica.TickEvery, b.env.Now)
+}
 
 // BulkSent counts a step that has just been made in the draft, or sent.
 func (b *bulk) BulkSent(to object.ShelfID, bytes int) {

@@ -27,6 +27,13 @@ func (s *Steps) Room(now time.Duration) int {
 	return s.window.Room()
 }
 
+// RoomEach is Room for a sender that takes a step at intervals. It spreads the window
+// over a round trip, since one that left all at once would be a queue by itself.
+func (s *Steps) RoomEach(interval, now time.Duration) int {
+	room := s.Room(now)
+	return min(room, max(Least, int(int64(s.window.Size())*int64(2*interval)/int64(max(s.window.base, interval)))))
+}
+
 // Sent counts a step that leaves.
 func (s *Steps) Sent(number uint64, bytes int, now time.Duration) {
 	if len(s.flying) == 0 {

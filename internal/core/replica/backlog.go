@@ -27,7 +27,7 @@ func (g *Group) sendAppend(to object.ProxyID, m *Message) {
 	case w != nil && w.Index+uint64(len(w.Entries)) == m.Index:
 		m.Index, m.LogTerm, m.Entries = w.Index, w.LogTerm, append(w.Entries, m.Entries...)
 		b.waiting = m
-	case len(m.Entries) > 0 && m.Index < g.vote.Commit && g.catchingUp(to) && g.replicating(to):
+	case len(m.Entries) > 0 && m.Index < g.vote.Commit && g.canSpare(to) && g.replicating(to):
 		b.waiting = m
 	default:
 		b.waiting = nil // if there was one, Raft has gone back, and will make it again
@@ -36,8 +36,17 @@ func (g *Group) sendAppend(to object.ProxyID, m *Message) {
 	g.sendBacklog(to, b)
 }
 
-// catchingUp reports whether a follower is behind, and no commit waits for it.
-func (g *Group) catchingUp(id object.ProxyID) bool { return g.lead.pacer.usual != 0 && !g.healthy(id) }
+// canSpare reports whether the voters that answer and keep up make a quorum without some follower.
+func (g *Group) canSpare(id object.ProxyID) bool {
+	keepsUp := func(voter object.ProxyID) bool {
+		f := g.lead.follower(voter)
+		return voter == g.host.Self || voter != id && g.host.Now-f.heard < silence && (g.healthy(voter) || f.acked.sure >= g.vote.Commit)
+	}
+	needs := func(voters []object.ProxyID) bool {
+		return slices.Contains(voters, id) && count(voters, keepsUp) <= len(voters)/2
+	}
+	return !needs(g.config.Voters) && !needs(g.config.Outgoing)
+}
 
 // replicating reports whether Raft sends a follower each entry as it comes.
 func (g *Group) replicating(id object.ProxyID) bool {
@@ -48,7 +57,7 @@ func (g *Group) replicating(id object.ProxyID) bool {
 func (g *Group) sendBacklog(to object.ProxyID, b *backlog) {
 	for b.waiting != nil {
 		room := max(b.steps.Room(g.host.Now), b.credit)
-		if !g.catchingUp(to) {
+		if !g.canSpare(to) {
 			room = batchBytes
 		}
 		if room <= 0 {
