@@ -60,6 +60,9 @@ func (b *bulk) BulkRoom(to object.ShelfID) int {
 
 // BulkSent counts a step that has just been made in the draft, or sent.
 func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
+	if bytes == 0 { // such as the empty buckets of a new cluster
+		return
+	}
 	b.last++
 	step := b.last
 	b.stepsFor(to).Sent(step, bytes, b.env.Now)

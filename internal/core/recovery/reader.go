@@ -28,9 +28,10 @@ const (
 // reader fetches the inventories of a recovery's inputs, and merges them by name.
 // It has at most a page and a half of each in memory.
 type reader struct {
-	env     *env.Env
-	inputs  *atlas.Inputs
-	streams []*stream
+	env       *env.Env
+	inputs    *atlas.Inputs
+	streams   []*stream
+	survivors int // of those, the ones that come from lost shelves
 	// window has, in order, all the records of the next names. They are no longer in the streams.
 	window []record
 }
@@ -58,6 +59,9 @@ func newReader(e *env.Env, successor object.ShelfID, inputs *atlas.Inputs, after
 		if inputs.Recovers(id) && s.request.Source.Survivor == 0 {
 			s.summary, s.ended = &shelf.Summary{}, true
 		}
+		if s.request.Source.Survivor != 0 {
+			r.survivors++
+		}
 		r.streams = append(r.streams, s)
 	}
 	return r
@@ -83,13 +87,22 @@ func (r *reader) ask() {
 			s.misses++
 			s.window = flow.Window{} // another replica, and so another way
 		}
-		s.request.Bytes = min(s.window.Size(), r.env.Scale.Of(pageKiB)<<10)
+		s.request.Bytes = r.pageBytes(s)
 		s.window.Sent(s.request.Bytes)
 		s.wantedAt, s.askedAt = cmp.Or(s.wantedAt, now), now
 		if replicas := r.replicas(s); len(replicas) > 0 {
 			r.env.Send(replicas[s.turn%len(replicas)], new(s.request))
 		}
 	}
+}
+
+// pageBytes is as much as a stream's link bears. The survivors may always have a full page between them, since their objects are out of service meanwhile.
+func (r *reader) pageBytes(s *stream) int {
+	bytes, full := s.window.Size(), r.env.Scale.Of(pageKiB)<<10
+	if s.request.Source.Survivor != 0 {
+		bytes = max(bytes, full/r.survivors)
+	}
+	return min(bytes, full)
 }
 
 // replicas lists the proxies that may have an inventory.
