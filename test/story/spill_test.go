@@ -129,10 +129,10 @@ func TestATravellersSpilledReceiptIsFoundFromItsHome(t *testing.T) {
 			keepBusy(s, "osaka-2", block)
 			s.Advance(300 * time.Millisecond)
 		}
-		add := call("add", "")
-		calls := []*story.Pending{s.Submit("frankfurt-2", add)}
-		s.Advance(10 * time.Millisecond)
-		for _, size := range []string{"135000", "135000", "135000"} { // these wait for the cart, and run in the same visit
+		add := s.Call("ledger", "add", []object.Key{cart}, nil, nil)
+		s.Succeeded(s.Do("frankfurt-2", add))
+		var calls []*story.Pending
+		for _, size := range []string{"135000", "135000", "135000"} { // these wait for the cart, and run in one visit
 			calls = append(calls, s.Submit("osaka-2", call("report", size)))
 		}
 		s.Finish(calls...)

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/flow"
 	"github.com/halden-market/fletch/internal/core/locate"
@@ -14,7 +16,7 @@ const maxFlushes = 4096
 
 // flusher is what bulk needs of the Raft group.
 type flusher interface {
-	Flush() (index uint64)
+	Flush() (index uint64, followers []object.ProxyID)
 	Flushed(index uint64) bool
 }
 
@@ -39,7 +41,8 @@ type bulk struct {
 
 type flush struct {
 	index uint64
-	then  func()
+	way   time.Duration // the usual round trip to the farthest follower
+	then  func(way time.Duration)
 }
 
 func newBulk(e *env.Env, router *locate.Router, p *pipeline, group flusher) bulk {
@@ -66,37 +69,56 @@ func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
 	b.last++
 	step := b.last
 	b.stepsFor(to).Sent(step, bytes, b.env.Now)
-	b.afterFlush(func() {
+	b.afterFlush(func(way time.Duration) {
 		if to == b.pipeline.ID() || b.env.View.Format.InUse < wire.FlushSince {
-			b.stepsFor(to).Confirmed(step, b.env.Now)
+			b.confirm(to, step, way)
 		} else {
-			b.router.SendToShelf(&wire.Flush{From: b.pipeline.ID(), To: to, Term: b.pipeline.Term, Step: step})
+			way += b.roundTrip(b.router.Holder(to))
+			b.router.SendToShelf(&wire.Flush{From: b.pipeline.ID(), To: to, Term: b.pipeline.Term, Step: step, Way: way})
 		}
 	})
 }
 
 func (b *bulk) onFlush(m *wire.Flush) {
-	b.afterFlush(func() { b.router.SendToShelf(&wire.Flushed{From: m.To, To: m.From, Term: m.Term, Step: m.Step}) })
+	b.afterFlush(func(way time.Duration) {
+		b.router.SendToShelf(&wire.Flushed{From: m.To, To: m.From, Term: m.Term, Step: m.Step, Way: m.Way + way})
+	})
 }
 
 func (b *bulk) onFlushed(m *wire.Flushed) {
 	if m.Term == b.pipeline.Term {
-		b.stepsFor(m.From).Confirmed(m.Step, b.env.Now)
+		b.confirm(m.From, m.Step, m.Way)
 	}
 }
 
+func (b *bulk) confirm(to object.ShelfID, step uint64, way time.Duration) {
+	steps := b.stepsFor(to)
+	steps.SetWay(way)
+	steps.Confirmed(step, b.env.Now)
+}
+
+func (b *bulk) roundTrip(to object.ProxyID) time.Duration {
+	return b.env.View.RoundTrip(b.env.Region, b.env.RegionOf(to))
+}
+
 // afterFlush has advance call then, once the followers have all changes so far.
-func (b *bulk) afterFlush(then func()) {
+func (b *bulk) afterFlush(then func(way time.Duration)) {
 	b.pipeline.OnCommit(Urgent, func() {
+		index, followers := b.group.Flush()
+		f := flush{index: index, then: then}
+		for _, id := range followers {
+			f.way = max(f.way, b.roundTrip(id))
+		}
 		if len(b.flushes) < maxFlushes {
-			b.flushes = append(b.flushes, flush{b.group.Flush(), then})
+			b.flushes = append(b.flushes, f)
 		}
 	})
 }
 
 func (b *bulk) advance() {
 	for len(b.flushes) > 0 && b.group.Flushed(b.flushes[0].index) {
-		b.flushes[0].then()
+		f := b.flushes[0]
 		b.flushes = b.flushes[1:]
+		f.then(f.way)
 	}
 }

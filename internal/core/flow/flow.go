@@ -19,19 +19,23 @@ const (
 	// A window is at least Least bytes, so that every transfer ends, and at most Most, which bounds its memory.
 	Least = 16 << 10
 	Most  = 8 << 20
-	// creep is how slowly a sender at Least comes to accept a longer way: by 1 ms in this many.
-	creep = 500
+	// A way may have become longer. So after each creepEvery at Least, a sender takes creep more of the queue for part of the way.
+	creep, creepEvery = Target / 2, 5 * time.Second
+	// calmTrips is how many round trips must pass without a queue before a window doubles again. Doubling overshoots by a round trip.
+	calmTrips = 4
 )
 
 // Window bounds the bytes that one sender has under way. The zero value is ready to use, and starts at Least.
 //
 // Over one round trip, its size is multiplied by (base+Target)/(base+queue). On a full link the
 // size is the rate times base+queue, so that one step leaves a queue of Target, whatever the rate and the
-// distance. This is the rule of FAST TCP, with a target in time as in LEDBAT. While there is no queue to speak of, the size doubles.
+// distance. This is the rule of FAST TCP, with a target in time as in LEDBAT. Once there has been no queue for a while, the size doubles.
 type Window struct {
 	extra        int           // its size beyond Least
 	flying, peak int           // the bytes under way, and the most that have been
 	base         time.Duration // the shortest round trip, or 0
+	wary         int           // the bytes that have yet to be confirmed without a queue before it doubles
+	stuck        time.Duration // how long it has been at Least
 	// recent has the last round trips. Their least counts, since a queue delays them all and a hiccup only some.
 	recent [3]time.Duration
 }
@@ -56,16 +60,28 @@ func (w *Window) Sent(bytes int) {
 func (w *Window) Confirmed(bytes int, took time.Duration) {
 	w.flying -= bytes
 	took = w.filter(max(took, 1))
-	if w.extra == 0 && w.base != 0 {
-		w.base += took * time.Duration(min(bytes, Least)) / Least / creep
-	}
+	w.noteStuck(bytes, took)
 	w.base = min(cmp.Or(w.base, took), took)
-	growth := bytes
-	if queue := took - w.base; queue > Target/2 {
+	queue, growth := took-w.base, bytes
+	w.wary = max(w.wary-bytes, 0)
+	if queue > Target/2 {
+		w.wary = calmTrips * w.Size()
+	}
+	if w.wary > 0 {
 		growth = min(bytes, int(int64(bytes)*int64(Target-queue)/int64(took)))
 	}
 	// A window that was never filled has not been tried.
 	w.extra = max(0, min(w.Size()+growth, 2*w.peak, Most)-Least)
+}
+
+func (w *Window) noteStuck(bytes int, took time.Duration) {
+	w.stuck += took * time.Duration(min(bytes, Least)) / Least
+	if w.extra > 0 {
+		w.stuck = 0
+	} else if w.stuck > creepEvery {
+		w.stuck = 0
+		w.base += creep
+	}
 }
 
 func (w *Window) filter(took time.Duration) time.Duration {

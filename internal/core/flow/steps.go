@@ -9,6 +9,7 @@ const Patience = 3 * time.Second
 type Steps struct {
 	window Window
 	flying []step        // oldest first
+	way    time.Duration // see SetWay
 	moved  time.Duration // when a step was last confirmed, or was sent with none before it
 }
 
@@ -41,6 +42,16 @@ func (s *Steps) Sent(number uint64, bytes int, now time.Duration) {
 	}
 	s.flying = append(s.flying, step{number, bytes, now})
 	s.window.Sent(bytes)
+}
+
+// SetWay is for a sender whose steps do not always go as far. It takes the usual round trips
+// on the way of those that are about to be confirmed, so that a change in those is not taken for a queue.
+func (s *Steps) SetWay(way time.Duration) {
+	if w := &s.window; way != s.way && w.base != 0 {
+		w.base = max(w.base+way-s.way, 1)
+		clear(w.recent[:])
+	}
+	s.way = way
 }
 
 // Confirmed counts the steps up to a number as arrived.

@@ -28,10 +28,9 @@ const (
 // reader fetches the inventories of a recovery's inputs, and merges them by name.
 // It has at most a page and a half of each in memory.
 type reader struct {
-	env       *env.Env
-	inputs    *atlas.Inputs
-	streams   []*stream
-	survivors int // of those, the ones that come from lost shelves
+	env     *env.Env
+	inputs  *atlas.Inputs
+	streams []*stream
 	// window has, in order, all the records of the next names. They are no longer in the streams.
 	window []record
 }
@@ -58,9 +57,6 @@ func newReader(e *env.Env, successor object.ShelfID, inputs *atlas.Inputs, after
 		s := &stream{request: wire.ReadInventory{Successor: successor, Source: inputs.Source(id), Cut: inputs.Cut, After: after, WithSummary: true}}
 		if inputs.Recovers(id) && s.request.Source.Survivor == 0 {
 			s.summary, s.ended = &shelf.Summary{}, true
-		}
-		if s.request.Source.Survivor != 0 {
-			r.survivors++
 		}
 		r.streams = append(r.streams, s)
 	}
@@ -100,7 +96,8 @@ func (r *reader) ask() {
 func (r *reader) pageBytes(s *stream) int {
 	bytes, full := s.window.Size(), r.env.Scale.Of(pageKiB)<<10
 	if s.request.Source.Survivor != 0 {
-		bytes = max(bytes, full/r.survivors)
+		survivors := slices.DeleteFunc(slices.Clone(r.streams), func(s *stream) bool { return s.ended || s.request.Source.Survivor == 0 })
+		bytes = max(bytes, full/len(survivors))
 	}
 	return min(bytes, full)
 }

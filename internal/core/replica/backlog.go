@@ -95,22 +95,29 @@ func (l *leadership) creditBacklogs(bytes int) {
 	}
 }
 
-// Flush sends every follower the entries that are held back for a batch. It returns an index for Flushed.
-func (g *Group) Flush() (index uint64) {
-	if g.lead != nil {
-		for _, id := range g.config.Members() {
-			g.lead.pacer.sendHeld(id, g.lead.pacer.of(id))
+// Flush sends every follower the entries that are held back for a batch. It returns an index for Flushed, and the followers that count for that.
+func (g *Group) Flush() (index uint64, followers []object.ProxyID) {
+	if g.lead == nil {
+		return g.applied, nil
+	}
+	for _, id := range g.config.Members() {
+		g.lead.pacer.sendHeld(id, g.lead.pacer.of(id))
+		if g.streamsTo(id) {
+			followers = append(followers, id)
 		}
 	}
-	return g.applied
+	return g.applied, followers
 }
 
-// Flushed reports whether the entries up to an index have left the links: whether every
-// follower has them that answers, and that is sent each entry as it comes.
+// Flushed reports whether the entries up to an index have left the links.
 func (g *Group) Flushed(index uint64) bool {
 	return g.lead != nil && !slices.ContainsFunc(g.config.Members(), func(id object.ProxyID) bool {
-		f := g.lead.follower(id)
-		answers := f.heard != 0 && g.host.Now-f.heard < abandonedAfter && !f.lagging
-		return id != g.host.Self && f.acked.any < index && answers && g.replicating(id)
+		return g.lead.follower(id).acked.any < index && g.streamsTo(id)
 	})
+}
+
+// streamsTo reports whether a follower answers, and is sent each entry as it comes.
+func (g *Group) streamsTo(id object.ProxyID) bool {
+	f := g.lead.follower(id)
+	return id != g.host.Self && f.heard != 0 && g.host.Now-f.heard < abandonedAfter && !f.lagging && g.replicating(id)
 }

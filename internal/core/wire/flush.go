@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -16,12 +18,15 @@ const FlushSince format.Version = 2
 type Flush struct {
 	From, To   object.ShelfID
 	Term, Step uint64 // the sender's
+	// Way sums the usual round trips that the step has taken so far.
+	Way time.Duration
 }
 
 // Flushed answers a Flush.
 type Flushed struct {
 	From, To   object.ShelfID
 	Term, Step uint64
+	Way        time.Duration
 }
 
 // Since implements format.Added.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Flush) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
@@ -23,6 +23,7 @@ func (z *Flush) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Step)
+	o = msgp.AppendDuration(o, z.Way)
 	return
 }
 
@@ -34,8 +35,8 @@ func (z *Flush) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.From.UnmarshalMsg(bts)
@@ -58,21 +59,26 @@ func (z *Flush) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Step")
 		return
 	}
+	z.Way, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Way")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Flush) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Flushed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
@@ -85,6 +91,7 @@ func (z *Flushed) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Step)
+	o = msgp.AppendDuration(o, z.Way)
 	return
 }
 
@@ -96,8 +103,8 @@ func (z *Flushed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.From.UnmarshalMsg(bts)
@@ -120,12 +127,17 @@ func (z *Flushed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Step")
 		return
 	}
+	z.Way, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Way")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Flushed) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.From.Msgsize() + z.To.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }

@@ -1,0 +1,104 @@
+package story_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+var narrowLinks = sim.Links{Mbit: 20, Buffer: time.Second}
+
+// tenMegabytes puts that much on a proxy's shelf.
+func tenMegabytes(s *story.Stage, at string) (keys []object.Key) {
+	for range 200 {
+		keys = append(keys, s.Create(at))
+	}
+	return rewriteAll(s, at, keys)
+}
+
+func rewriteAll(s *story.Stage, at string, keys []object.Key) []object.Key {
+	var puts []*story.Pending
+	for _, key := range keys {
+		puts = append(puts, s.Insist(at, s.WriteOp(key, fmt.Sprintf("%q", strings.Repeat(fmt.Sprintf("%020d", s.Now()), 2500)))))
+		s.Advance(10 * time.Millisecond)
+	}
+	s.Finish(puts...)
+	return keys
+}
+
+// bystanders makes an object at each of some proxies. The function that it returns writes them all, and tells how long that took.
+func bystanders(s *story.Stage, names ...string) (write func() time.Duration) {
+	var keys []object.Key
+	for _, name := range names {
+		keys = append(keys, s.Create(name))
+	}
+	return func() time.Duration {
+		began := s.Now()
+		var puts []*story.Pending
+		for i, name := range names {
+			puts = append(puts, s.Insist(name, s.WriteOp(keys[i], "1")))
+		}
+		s.Finish(puts...)
+		return s.Now() - began
+	}
+}
+
+func TestARetiringShelfHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		tenMegabytes(s, "osaka-2")
+		write := bystanders(s, "osaka-1", "osaka-3", "tokyo-1")
+		s.SetLinks(narrowLinks)
+		retiring, longest := s.Leave("osaka-2"), time.Duration(0)
+		given := 0
+		story.Watch(s, func(l story.Sent[*wire.Parcel]) bool {
+			if l.Message.Parcel.Giver == retiring {
+				given += len(l.Message.Parcel.Objects)
+			}
+			return false
+		})
+		for end := s.Now() + 2*time.Minute; s.Now() < end && given < 200; s.Advance(100 * time.Millisecond) {
+			longest = max(longest, write())
+		}
+		if given != 200 || longest > 300*time.Millisecond {
+			t.Errorf("%d objects were sent, and a write waited %v", given, longest)
+		}
+	})
+}
+
+func TestAFollowersBacklogHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		keys, group := tenMegabytes(s, "osaka-2"), replica.GroupID(s.Shelf("osaka-2"))
+		write := bystanders(s, "osaka-1", "osaka-2", "osaka-3")
+		voters := votersOf(s, s.Shelf("osaka-2"))
+		follower := voters[slices.IndexFunc(voters, func(m *sim.Machine) bool { return m.Region == "tokyo" })]
+		appends := func(l story.Sent[*replica.Message]) bool {
+			return l.To == follower && l.Message.Group == group && len(l.Message.Entries) > 0
+		}
+		missed := story.Intercept(s, appends)
+		rewriteAll(s, "osaka-2", keys)
+		s.SetLinks(narrowLinks)
+		missed.End()
+		sent, longest := 0, time.Duration(0)
+		story.Watch(s, func(l story.Sent[*replica.Message]) bool {
+			if appends(l) {
+				sent += l.Message.Msgsize()
+			}
+			return false
+		})
+		for end := s.Now() + 8*time.Second; s.Now() < end; s.Advance(50 * time.Millisecond) {
+			longest = max(longest, write())
+		}
+		if sent < 9<<20 || longest > 300*time.Millisecond {
+			t.Errorf("the follower was sent %d bytes, and a write waited %v", sent, longest)
+		}
+		s.MustSettle()
+	})
+}
