@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -19,7 +21,7 @@ var narrowLinks = sim.Links{Mbit: 20, Buffer: time.Second}
 // tenMegabytes puts that much on a proxy's shelf.
 func tenMegabytes(s *story.Stage, at string) (keys []object.Key) {
 	for range 200 {
-		keys = append(keys, s.Create(at))
+		keys = append(keys, s.UnusedKey(at))
 	}
 	return rewriteAll(s, at, keys)
 }
@@ -56,7 +58,8 @@ func TestARetiringShelfHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
 		tenMegabytes(s, "osaka-2")
 		write := bystanders(s, "osaka-1", "osaka-3", "tokyo-1")
 		s.SetLinks(narrowLinks)
-		retiring, longest := s.Leave("osaka-2"), time.Duration(0)
+		retiring, longest := s.Shelf("osaka-2"), time.Duration(0)
+		s.Machine("seoul-1").Command(atlas.Command{Leave: []string{"osaka-2"}, Retire: true}, sim.Timeout, func(node.CommandResult) {})
 		given := 0
 		story.Watch(s, func(l story.Sent[*wire.Parcel]) bool {
 			if l.Message.Parcel.Giver == retiring {
