@@ -118,6 +118,8 @@ These three were written after the fact.
 | [packed-objects](packed-objects.md) | what a replica's memory goes to, why followers still keep a state, and ten minutes of peak |
 | [disk](disk.md) | logs in Pebble, and large snapshots beside it |
 | [links](links.md) | messages between proxies, and the relays that carry them |
+| [detours](detours.md) | going around a broken pair, and why a full link must not pass for one |
+| [pacing-bulk](pacing-bulk.md) | repairs that use all of a link and delay nothing on it |
 | [http-server](http-server.md) | which HTTP server, and what an idle connection costs |
 | [thrift](thrift.md) | sending an entry at once only to the fastest quorum |
 | [rounds](rounds.md) | the first attempt at a cheaper shell, which gained little |

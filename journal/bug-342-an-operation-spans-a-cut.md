@@ -1,6 +1,6 @@
 # Bug 342: while two regions cannot reach each other, a third cannot run an operation on objects from both
 
-State: open
+State: fixed
 
 Found by: the fixer of [bug 328](bug-328-a-third-region-is-refused-across-a-cut.md), and shown on real processes by a tester of that fix
 
@@ -16,4 +16,7 @@ With a dozen lines the test passes, and the 8 calls on real processes succeed du
 But a holder that is dead or failing over answers no probes either. So the rule would also act in an ordinary failover, and draw the operation's other objects, however busy, to the region of each origin that retries.
 That was not measured, and seemed a greater risk than this wait. A safe cure must know that the origin does reach that holder. Nor does it help an origin on one side of the cut.
 
-**Test.** `TestAThirdRegionWritesObjectsFromBothSidesOfACut` is expected to fail.
+**Fix.** The links now [go around a broken pair](detours.md), so placement need not know of it.
+
+**Tests.** `TestMessagesGoAroundABrokenPair` on real links, and the cases between two regions in `test/network` on real processes.
+`TestAThirdRegionWritesObjectsFromBothSidesOfACut` now breaks the simulator's links in the way that allows detours, so it only shows that the core works over those.

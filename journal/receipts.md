@@ -37,3 +37,25 @@ And an object that is lent for each operation is never committed where it runs, 
 
 We built the third. Any receipt may be spilled, so nothing is inferred, and the traveller's parcel stays small where it had grown to 19 MB (`TestATravellersParcelsStayLight`).
 No object now has more than 257 receipts, so the index of a hot object's receipts has gone too. The price is an insertion into the map and a deletion for each receipt of a busy first key.
+
+## Objects that move for every operation
+256 receipts are little for a hot object that moves once. They are too many for a cart that moves for each operation: every move sends them all, and the taker logs them to four followers.
+At a constant 200 visits a second over 150 counters, on ten real proxies, traffic between regions grew from 10 to 107 Mbit/s in two minutes. 1% of loss then stopped writes for 53 s.
+Short runs over many carts had hidden it. The decision to spill had the wrong input: it looked at how many receipts an object has, and not at whether it travels.
+
+| Option | |
+|---|---|
+| Carry 8 in place of 256 | A tester's probe: 11 Mbit/s. But a visitor records its receipts abroad, so it would spill into the hot holder's memory, and its retries would depend on another region. A hot object that stays would spill every four operations |
+| Spill those older than a few seconds | Not built. It needs a clock, and bounds nothing for a busy object |
+| **Spill at home, beyond 512 bytes, if the object travels** | 8.7 Mbit/s in the first ten seconds, and 9.9 to 10.3 from then on. With the loss, the longest wait was 1.2 s |
+
+An object spills as it is lent, in the entry of its give. A move within a region goes by express, which allows no uncommitted change. So there it spills with its first write after it has arrived.
+Both use the change that was there already, so no format changes, and the argument above `receipts` holds as it did.
+
+These spills keep digests, as those under `pull` do. Otherwise any request that had been overtaken would need a lookup in another region.
+
+**What failed.** At first every write spilled until the object's take had committed. With a backlog that was a spill every six operations. An object keeps the digests of only 16 spills, so waiting
+operations needed lookups, and under `pull` the slowest waited 11.8 s. It now spills once for each arrival, and `pull` is left as it was.
+
+**What it costs.** More shelves have an archive, and so take the life of a receipt to finish retiring. A repeat that comes after its cart has moved on may need a lookup.
+After a recovery, more old IDs get 410 in place of their outcome. Carried follow-ups are bounded as before.

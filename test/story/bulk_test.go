@@ -56,15 +56,18 @@ func bystanders(s *story.Stage, names ...string) (write func() time.Duration) {
 func TestARetiringShelfHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		keys := tenMegabytes(s, "osaka-2")
-		held := len(slices.DeleteFunc(keys, func(key object.Key) bool { return s.Holder(key).Name != "osaka-2" })) // it sheds a few under that load
+		keys = slices.DeleteFunc(keys, func(key object.Key) bool { return s.Holder(key).Name != "osaka-2" }) // it sheds a few under that load
+		held := len(keys)
 		write := bystanders(s, "osaka-1", "osaka-3", "tokyo-1")
 		s.SetLinks(narrowLinks)
 		retiring, longest := s.Shelf("osaka-2"), time.Duration(0)
 		s.Machine("seoul-1").Command(atlas.Command{Leave: []string{"osaka-2"}, Retire: true}, sim.Timeout, func(node.CommandResult) {})
 		given := 0
 		story.Watch(s, func(l story.Sent[*wire.Parcel]) bool {
-			if l.Message.Parcel.Giver == retiring {
-				given += len(l.Message.Parcel.Objects)
+			for _, key := range l.Message.Parcel.Keys() {
+				if l.Message.Parcel.Giver == retiring && slices.Contains(keys, key) {
+					given++
+				}
 			}
 			return false
 		})

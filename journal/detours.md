@@ -1,0 +1,29 @@
+# Detours: reachability belongs to pairs
+
+## The problem
+A tester dropped all packets between the two proxies of a region. Calls stalled at all eight proxies of the cluster, for up to 43 s, and the status showed nothing: both shelves kept their quorums.
+[Bug 342](bug-342-an-operation-spans-a-cut.md) was the same between regions. Where only packets over 1,400 bytes vanished, even single reads stalled for 25 s.
+
+The route had the wrong input. It kept to a direct link however long that was overdue, since "going around a slow target would not make it faster". That takes a silent link for a silent proxy.
+
+## Options
+| Option | |
+|---|---|
+| Let placement avoid the cut | Tried for bug 342, and not kept. It cannot tell a cut from a failover, and each kind of message needs a rule of its own |
+| Go through the nearest other region once the link is dead | The tester's probe: 6 s. It is blind, so it fails if that region is cut off too, and all that is sent to a dead proxy takes the detour |
+| Tell everybody the state of every link | Not built. It costs on every good day, and most pairs have no link to report on |
+| **Search when needed, and prove the way from end to end** | Nothing is sent on a good day but pings. A dead proxy has no detour, so a pair that has one is broken, which gives the status its warning |
+
+Finding the way is half of it. The messages that went into the broken link would wait for the core's timeouts, one after the other. So a link keeps its frames until a later ping is answered, up to 256 KiB, and sends them again by the new way.
+That also serves a relay that falls silent. It is now bypassed 120 to 220 ms after its silence could first be known, where that was 200 ms to 300 ms and a round trip.
+
+## What failed
+**Small searches pass where large packets vanish.** A detour was found through a link that had the same fault, but had been idle. A search now pads each link that it crosses with 9,000 bytes, at most every 3 s. So does a link that replaces a stalled one.
+
+**A full link passed for a broken one.** At first any overdue link was gone around, and cuts cost only 0.4 to 0.5 s. But in a drain at 20 Mbit/s, writes then waited 99 s, and with 1% of loss 65 s.
+The detour reordered appends, Raft took each gap for a loss, and it sent up to 6.6 MB a second again on a link that carries 2.5. A full link differs in that bytes keep arriving at both ends.
+So a link is broken only after 500 ms of silence, or if the other end is searching too. A relay is still bypassed at once, since no appends go through relays.
+
+## Limits
+Snapshots, and the questions of `fletch status`, use connections of their own, which take no detour. A frame takes one detour at most, so a pair that only a chain of broken pairs connects stays apart.
+The simulator only imitates detours (`Cluster.Break`), since it does not run the transport.

@@ -1,0 +1,34 @@
+# Pacing bulk: a budget in time
+
+## The problem
+A tester put real proxies behind links of 20 Mbit/s and drained a region. Healthy shelves stopped for 67 s, and after a lost region for up to 213 s. A retiring shelf gave 8 MiB at once, and its taker sent that to each follower,
+in front of every shelf's heartbeats. Snapshots had their own connections, but filled the routers' queues. With 3% of loss they timed out, and began again from nothing.
+
+Each of these was bounded in bytes, while health is judged in seconds. The simulator had no bandwidth, so it could not see that.
+
+## Options
+| Option | |
+|---|---|
+| 32 KiB in flight | The tester's probe: a longest wait of 0.5 s. But that is 0.25 MB/s across 130 ms, on any link |
+| A rate that the operator sets | Not built. It is wrong for most of 780 pairs of regions, and on the day that a link degrades |
+| Another connection for heartbeats | Not built. Leaders would survive, but checkouts would wait as before, and both connections share the router's queue |
+| One proxy hands out each pair's budget | Not built. It needs the link's speed, and a failover of its own |
+| **Each sender keeps the queue at 30 ms** | All who cross a link see the same queue, so they share a budget without a word. The link tells its own speed |
+
+[Package flow](../internal/core/flow/flow.go) has the one rule. Snapshots, a follower's backlog, a shelf's gives, and a recovery's pages and plan each have a window of it.
+
+A give is confirmed only when the followers of both shelves have it. A commit waits for the nearest three of five, and the links to the other two carry other shelves' commits.
+The confirmations that pace a snapshot also say where to resume it. The sender keeps at most a window, and neither encoder nor decoder sees the break.
+
+## What failed
+- **Detours around full links** turned a drain into 99 s of waiting. [detours.md](detours.md) has that.
+- **The backlog was paced only while the pacer had a plan.** It has none while voters are swapped, which is when a newcomer has a backlog. It now asks whether a quorum can spare the follower.
+- **A window that left in one tick** came back in one, and so was a queue by itself. It is now spread over the round trip. These three were mended together, and the drain's longest wait fell to 0.9 s.
+- **A longer way passed for a queue.** The drain moved voters from Tokyo to Frankfurt, and the retirement then crawled at 1.3 Mbit/s for most of a minute. Letting small windows forget their shortest round trip cured that,
+  but five senders then took each other's queue for the way, and it grew to 96 ms within a minute. Each step now carries the atlas's round trips for the way that it took.
+- **Doubling whenever there was no queue** overshot by a round trip: 271 ms, with five senders across 250 ms. A window now doubles only after four calm round trips, which gives 57 ms.
+- **Small first pages for a recovery** took 82 pages in 20 short terms, and did not finish. A lost shelf's objects are out of service, so its survivors may always have one full page between them.
+- **Pacing the empty buckets of a new cluster** only cost entries.
+
+## What is not paced or resumed
+A snapshot starts again under a new leader, whose state is another. Clients' large writes are not bulk, since somebody waits for them.
