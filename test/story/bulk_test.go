@@ -62,20 +62,17 @@ func TestARetiringShelfHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
 		s.SetLinks(narrowLinks)
 		retiring, longest := s.Shelf("osaka-2"), time.Duration(0)
 		s.Machine("seoul-1").Command(atlas.Command{Leave: []string{"osaka-2"}, Retire: true}, sim.Timeout, func(node.CommandResult) {})
-		given := 0
 		story.Watch(s, func(l story.Sent[*wire.Parcel]) bool {
-			for _, key := range l.Message.Parcel.Keys() {
-				if l.Message.Parcel.Giver == retiring && slices.Contains(keys, key) {
-					given++
-				}
+			if parcel := l.Message.Parcel; parcel.Giver == retiring {
+				keys = slices.DeleteFunc(keys, func(key object.Key) bool { return slices.Contains(parcel.Keys(), key) })
 			}
 			return false
 		})
-		for end := s.Now() + 2*time.Minute; s.Now() < end && given < held; s.Advance(100 * time.Millisecond) {
+		for end := s.Now() + 2*time.Minute; s.Now() < end && len(keys) > 0; s.Advance(100 * time.Millisecond) {
 			longest = max(longest, write())
 		}
-		if given != held || held < 150 || longest > 300*time.Millisecond {
-			t.Errorf("%d objects were sent for %d, and a write waited %v", given, held, longest)
+		if len(keys) > 0 || held < 150 || longest > 300*time.Millisecond {
+			t.Errorf("%d objects of %d are left, and a write waited %v", len(keys), held, longest)
 		}
 	})
 }

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "8ac1eca07150dc54"
+const goldenDigest = "c4f397121aa205b0"
