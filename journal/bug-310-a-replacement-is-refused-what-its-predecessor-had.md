@@ -1,6 +1,6 @@
 # Bug 310: a replacement is refused some of what its predecessor had
 
-State: open
+State: fixed
 
 Found by: a tester
 
@@ -12,4 +12,7 @@ The last kept its dead voter. `fletch status` names such a shelf, and a second p
 **Failed attempt.** Letting a younger proxy of a dead voter's region fill its whole share. This story then passed, but bug 35 was back: the last proxy of a region was given 121%, and small writes were refused elsewhere.
 The atlas does not tell a replacement from a survivor, and does not record what a proxy had.
 
-**Test.** `TestAReplacementTakesAllThatARegionsOnlyProxyHad`, which is expected to fail.
+**Fix.** A proxy that has no replica at all is no survivor. The controller lets it become as full as the fullest dead or leaving proxy of its region still is by the plan.
+That is soft state. If the atlas's leader changes while only some of the shelves have been planned, the rest are judged as before.
+
+**Test.** `TestAReplacementTakesAllThatARegionsOnlyProxyHad`.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -34,9 +33,6 @@ func limitTo(s *story.Stage, fullest *sim.Machine, machines []*sim.Machine) (mem
 
 func TestAReplacementTakesAllThatARegionsOnlyProxyHad(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, 310, "a shelf keeps its dead voter") {
-		return
-	}
 	s := story.Sized(t, 3, 1)
 	for range 3 {
 		s.Add("osaka")
@@ -57,9 +53,6 @@ func TestAReplacementTakesAllThatARegionsOnlyProxyHad(t *testing.T) {
 
 func TestAnAddedProxyRelievesOneThatIsFull(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, 311, "a write is still refused: overloaded") {
-		return
-	}
 	s := story.Sized(t, 3, 3)
 	enlarge(s, "tokyo-3", "seoul-3")
 	full := s.Machine("osaka-3")

@@ -24,7 +24,7 @@ func TestRoomIsJudgedByHowFullProxiesAreAndNotByTheirBytes(t *testing.T) {
 		s := &atlas.Shelf{ID: 1, Voters: []object.ProxyID{voter}}
 		r := &room{
 			next:  a,
-			news:  &news{proxies: map[object.ProxyID]*proxyNews{id: {share: c.share}, voter: {share: c.voterShare}}},
+			news:  &news{proxies: []*proxyNews{nil, {share: c.share}, {share: c.voterShare}}},
 			sizes: map[object.ShelfID]int{s.ID: 100},
 			bytes: map[object.ProxyID]int{id: c.has, voter: c.voterHas},
 		}
