@@ -128,6 +128,7 @@ These three were written after the fact.
 | [fewer-packets](fewer-packets.md) | what an operation sends at the peak, and what it need not |
 | [hot-holder](hot-holder.md) | what a visit costs a hot holder, and running its procedures ahead on another processor |
 | [capacity](capacity.md) | what all that comes to, in operations a second per core |
+| [large-fleets](large-fleets.md) | plans and pings that grew with the square of the fleet |
 | [endpoint-quotas](endpoint-quotas.md) | how much an endpoint that is down may pile up, and how that is dropped in seconds |
 | [follow-ups](follow-ups.md) | scheduled calls that run exactly once; what carries them, and how a wave yields to shoppers |
 | [allotments](allotments.md) | a worldwide sale at local speed, by lending seats to regions; the sizes and shapes that were tried |

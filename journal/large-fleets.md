@@ -1,0 +1,33 @@
+# What grew with the square of the fleet
+
+## Plans
+The atlas's leader plans four times a second, on the thread that serves its operations. `BenchmarkPlan` in `controller`, in ms, once each on a busy machine:
+
+| Proxies | Calm | A tenth die | A tenth of the shelves retire |
+|---|---|---|---|
+| 400, before and after | 4.6, 1.5 | 5.3, 2.3 | 24, 2.4 |
+| 1,000 | 21, 5.6 | 26, 9.8 | **184, 6.1** |
+| 4,000 | 247, 17 | 274, 58 | 3,778, 35 |
+
+We expected to need incremental plans, or a thread for them. Either would have let a plan act on news that had changed under it. The profile showed three plain loops instead:
+- Each comparison of two successors went over all shelves, and each candidate's room was worked out before its distance.
+- Each shelf sorted a whole region's proxies to spread successions, and allocated for each one's room.
+- Each shelf added up every region's load.
+
+A retirement still goes over all shelves once, so a tenth of 4,000 is still quadratic, at a small constant. The benchmark leaves out encoding and sending a changed atlas.
+
+## Pings without a leader
+A proxy goes by its atlas for 2 s after the leader, or most proxies, have shown none newer. Without a leader each asked all others, every second.
+
+| Option | Why, or why not |
+|---|---|
+| Ask less often | The lease is 2 s, so it saves a third at most |
+| Ask only a bare majority | Half, and one silent proxy spoils the round |
+| The hub tells how long ago its own poll was | That rests on the hub's clock, which may have been frozen |
+| **The hub answers a request with a poll that began after it** | Chosen. It rests on no clock |
+
+In `TestWithoutALeaderOnlyHubsAskEverybody`, 100 proxies in five regions went from 10,238 pings a second to 2,497, the tree's included. For 1,000 in 40 regions that works out to about 100,000 in place of a million.
+`spec/permits.pml` needs no change: its step takes the time at which most were not yet informed, and a request's stamp is earlier than the hub's poll.
+
+Clusters of under 64 proxies ask directly, as before, and the simulator lowers that threshold. Everybody still asks everybody after a power cut, and while no majority answers.
+A proxy whose shelf lacks a voter also still asks all for [a proof](../docs/guarantees.md#a-freeze-through-a-recovery), if a request without a date needs one.
