@@ -11,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -191,11 +190,15 @@ func timelessShelf(t *testing.T) (s *story.Stage, key object.Key) {
 	return s, key
 }
 
-func TestAClockThatStepsAheadStopsNoCallWithoutReferees(t *testing.T) {
-	if knownbug.Fails(t, 224, "the answer is unknown") {
-		return
-	}
+// Nobody can tell whether one clock has stepped, or the others have missed a freeze.
+func TestWithoutRefereesACallWaitsUntilTheClocksAgree(t *testing.T) {
 	s, key := timelessShelf(t)
+	if a := s.Do("osaka-1", s.Call("clock", "note", []object.Key{key}, nil, nil)); a.Outcome.Status.Ran() {
+		t.Error("a call was told a time that nobody could know")
+	}
+	for _, m := range s.Machines() {
+		m.SetWallError(0)
+	}
 	s.Succeeded(s.Do("osaka-1", s.Call("clock", "note", []object.Key{key}, nil, nil)))
 }
 

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "c4f397121aa205b0"
+const goldenDigest = "2e18da6cd2aa3ffe"
