@@ -1,33 +1,30 @@
 package admit
 
 import (
-	"cmp"
 	"container/list"
-
-	"github.com/tidwall/btree"
+	"maps"
+	"slices"
 )
 
 // Ledger records who has how much of something that can fill up, and so who gives way: of the group
 // that has most, the owner who has most. Of equals it is the one whose amount changed longest ago.
+// A change takes constant time, since a balancer makes one with each request.
 // The zero value is empty. It is not safe for concurrent use.
 //
 // Invariants:
 //   - The share of all has a part for each group, and that has one for each owner. Only owners have entries.
 //   - A share's amount is the sum of its parts or its entries. One with an amount of 0 is removed.
-//   - byName and ranked have the same parts, and ranked is in the order of giving way.
-type Ledger[T any] struct {
-	All     Share
-	changes uint64
-}
+//   - byName and byAmount have the same parts, and no list in byAmount is empty.
+type Ledger[T any] struct{ All Share }
 
 type Share struct {
-	name      Caller
-	amount    int
-	changedAt uint64 // by the ledger's count of changes
-	whole     *Share // of which it is a part
-	byName    map[Caller]*Share
-	ranked    *btree.BTreeG[*Share] // nil for an owner
-	entries   [classes]list.List    // oldest first
+	name     Caller
+	amount   int
+	whole    *Share        // of which it is a part
+	place    *list.Element // in whole.byAmount
+	byName   map[Caller]*Share
+	byAmount map[int]*list.List // its parts, in the order in which they came to that amount
+	entries  [classes]list.List // oldest first
 }
 
 // Entry is one thing in a ledger. The zero value is in none.
@@ -54,6 +51,15 @@ func (l *Ledger[T]) Remove(e *Entry) {
 	}
 }
 
+// transfer gives an entry to another owner in the same group, whose amount then stays as it is.
+func (e *Entry) transfer(to Caller) {
+	from := e.share
+	e.share = from.whole.part(to)
+	e.element = e.share.entries[e.class].PushBack(from.entries[e.class].Remove(e.element))
+	from.add(-e.Amount)
+	e.share.add(e.Amount)
+}
+
 // move makes an entry its owner's newest of a class.
 func (e *Entry) move(to Class) {
 	thing := e.share.entries[e.class].Remove(e.element)
@@ -63,33 +69,51 @@ func (e *Entry) move(to Class) {
 
 func (s *Share) part(name Caller) *Share {
 	if s.byName == nil {
-		s.byName = map[Caller]*Share{}
-		s.ranked = btree.NewBTreeGOptions(givesWayBefore, btree.Options{NoLocks: true})
+		s.byName, s.byAmount = map[Caller]*Share{}, map[int]*list.List{}
 	}
-	if s.byName[name] == nil {
-		s.byName[name] = &Share{name: name, whole: s}
+	part := s.byName[name]
+	if part == nil {
+		part = &Share{name: name, whole: s}
+		s.byName[name] = part
 	}
-	return s.byName[name]
+	return part
 }
 
 func (l *Ledger[T]) change(s *Share, by int) {
-	l.changes++
 	l.All.amount += by
 	for ; s != &l.All; s = s.whole {
-		whole := s.whole
-		whole.ranked.Delete(s)
-		s.amount += by
-		s.changedAt = l.changes
-		if s.amount == 0 {
-			delete(whole.byName, s.name)
-			continue
-		}
-		whole.ranked.Set(s)
+		s.add(by)
 	}
 }
 
-func givesWayBefore(a, b *Share) bool {
-	return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.changedAt, b.changedAt)) < 0
+// add changes a share's amount, and its place among the parts of its whole.
+func (s *Share) add(by int) {
+	byAmount := s.whole.byAmount
+	if equals := byAmount[s.amount]; equals != nil && equals.Len() > 1 {
+		equals.Remove(s.place)
+	} else {
+		delete(byAmount, s.amount)
+	}
+	s.amount += by
+	if s.amount == 0 {
+		delete(s.whole.byName, s.name)
+		return
+	}
+	if byAmount[s.amount] == nil {
+		byAmount[s.amount] = list.New()
+	}
+	s.place = byAmount[s.amount].PushBack(s)
+}
+
+// ranked yields a share's parts in the order of giving way.
+func (s *Share) ranked(yield func(*Share) bool) {
+	for _, amount := range slices.Backward(slices.Sorted(maps.Keys(s.byAmount))) {
+		for e := s.byAmount[amount].Front(); e != nil; e = e.Next() {
+			if !yield(e.Value.(*Share)) {
+				return
+			}
+		}
+	}
 }
 
 func (l *Ledger[T]) Total() int { return l.All.amount }
@@ -117,11 +141,9 @@ func (l *Ledger[T]) First(s *Share, may func(T) bool) (found T) {
 func Anything[T any](T) bool { return true }
 
 func (l *Ledger[T]) walk(s *Share, yield func(T) bool) (more bool) {
-	if s.ranked != nil {
-		for part := range s.ranked.Scan {
-			if !l.walk(part, yield) {
-				return false
-			}
+	for part := range s.ranked {
+		if !l.walk(part, yield) {
+			return false
 		}
 	}
 	for c := range s.entries {
@@ -142,10 +164,10 @@ func (l *Ledger[T]) RicherThan(o Caller) *Share {
 		if whole == nil || len(whole.byName) == 0 {
 			break
 		}
-		richest, _ := whole.ranked.Min()
 		own := whole.byName[name]
-		if richest.amount > own.size()+1 {
-			return richest
+		most := slices.Max(slices.Collect(maps.Keys(whole.byAmount)))
+		if most > own.size()+1 {
+			return whole.byAmount[most].Front().Value.(*Share)
 		}
 		whole = own
 	}

@@ -37,7 +37,7 @@ func TestALedgerNamesTheRichestOwnerOfTheRichestGroup(t *testing.T) {
 			}
 		}
 	}
-	if len(l.All.byName)+l.All.ranked.Len()+l.Total() > 0 {
+	if len(l.All.byName)+len(l.All.byAmount)+l.Total() > 0 {
 		t.Errorf("an empty ledger keeps %+v", l.All)
 	}
 }

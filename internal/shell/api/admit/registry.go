@@ -129,16 +129,20 @@ func (r *Registry) Claim(c *Connection, by Credential) bool {
 		r.Lobby.graduate(c)
 	}
 	o, limit := by.Caller(), by.Token.Connections
-	if r.callers.shareOf(o) != c.place.share {
-		for limit > 0 && r.callers.shareOf(o).size() >= limit {
-			idle := r.callers.First(r.callers.shareOf(o), func(other *Connection) bool { return other.place.class != Streaming && other.condemnIfIdle() })
+	if own := r.callers.shareOf(o); own != c.place.share {
+		for limit > 0 && own.size() >= limit {
+			idle := r.callers.First(own, func(other *Connection) bool { return other.place.class != Streaming && other.condemnIfIdle() })
 			if idle == nil {
 				return false
 			}
 			r.drop(idle)
 		}
-		r.leave(c)
-		r.enter(c, o, Awake)
+		if c.place.class == Awake && c.place.share.name.Group == o.Group {
+			c.place.transfer(o)
+		} else {
+			r.leave(c)
+			r.enter(c, o, Awake)
+		}
 	}
 	c.place.shown = by
 	c.Dismissed.Store(false)

@@ -115,3 +115,21 @@ func TestConnectionsWithoutATokenGiveWayByAddress(t *testing.T) {
 	l.expectOpen("a browser that has just connected twice", browser...)
 	l.expectOpen("a shopper", shoppers...)
 }
+
+// A balancer uses each of its connections for one user after another.
+func BenchmarkClaimsThroughABalancer(b *testing.B) {
+	l := &hall{Registry: NewRegistry(20_000, 20_000)}
+	var conns []*Connection
+	var shoppers []Credential
+	for i := range 10_000 {
+		conns = append(conns, &Connection{})
+		l.Admit(conns[i])
+		for range 3 {
+			shoppers = append(shoppers, Credential{&atlas.Token{Name: fmt.Sprint("user ", len(shoppers))}, new(users.Identity)})
+		}
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		l.Claim(conns[i*7919%len(conns)], shoppers[i%len(shoppers)])
+	}
+}
