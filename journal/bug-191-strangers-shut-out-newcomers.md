@@ -1,8 +1,6 @@
 # Bug 191: strangers from many addresses kept new clients out
 
-Known issue: A flood of TLS connections from more than about 16,000 addresses (in IPv6, networks of /64) gets most new connections at that proxy closed, the operator's too. One from fewer does so only for its first seconds. Connections that have shown a token are not affected. At the peer port, a flood from hundreds of addresses can keep a distant new proxy from joining while it lasts.
-
-State: open
+State: fixed
 
 Found by: a tester of the fixes of the door
 
@@ -10,14 +8,20 @@ Found by: a tester of the fixes of the door
 
 **Cause.** The fix of [bug 24](bug-24-strangers-fill-memory.md) bounds the connections without a token, and spares those under 2 s old so that a rush gets through. A flood with few from each address was spared too, and the places that came free went by lot.
 
-**Fix.** While over half of those places are taken, an address whose connection ends without a token is a suspect, until it shows one. A suspect's connection gives way to anybody else's, however new it is.
+**The first fix.** While over half of those places are taken, an address whose connection ends without a token is a suspect, until it shows one. A suspect's connection gives way to anybody else's, however new it is.
 What a connection has sent is not judged, since a first byte or a copied ClientHello costs an attacker nothing. Now 50 of 50 are served, also beside 2,000 addresses.
 
-**What is left.** A proxy learns a flood's addresses only as they come, which takes 2 s more than one round of them, and it remembers 16,384 to 32,768. A flood from ever new addresses looks like a rush.
-A client that was closed meanwhile is a suspect itself, and draws lots with the flood until it gets in once. So does one that shares an address with the flood.
+That left a flood from ever new addresses, which looked like a rush.
 
-**Tests.** `TestAFloodFromManyAddressesShutsNoNewcomerOut`, `TestAnAddressIsSuspectFromAWastedConnectionUntilItShowsAToken`. `TestAFloodFromEverNewAddressesShutsNoNewcomerOut` is expected to fail, and so is `TestAFloodFromEverNewAddressesEvictsNoJoiner`, for what [bug 285](bug-285-strangers-keep-far-proxies-apart.md) left at the peer port.
+**The second fix** is [the lobby](admitting-a-crowd.md). A connection that sends nothing takes no place, so such a flood shuts out nobody, from however many addresses. One that finds no place waits, and is not closed.
 
-**Cost.** A few MiB for the addresses, by estimate. In an honest rush, those who try again yield to those who come for the first time. Not measured.
+**The bound.** A flood may also send a copied hello from each new address. Until its token is due, such a connection is the same as a shopper's, byte for byte. So any rule gives both the same chance:
+the handshakes that the proxy can make and hold, divided by those that are asked for. It can make about 1,100 a second for each core of their share, and hold one for 2 s in each MiB of its memory. Below both rates nobody loses.
+
+The peer port has the same bound. Its 1,024 places are open files that the disk must be sure of. A joiner from an unknown address keeps one until 1,023 others have come, and no rule can promise every stranger more.
+Its throttle accepts about 4,200 a second, so that is a quarter of a second at the least. A joiner that needs longer cannot join through that proxy during such a flood. Members' addresses are exempt.
+
+**Tests.** `TestAFloodFromManyAddressesShutsNoNewcomerOut`, `TestAFloodFromEverNewAddressesShutsNoNewcomerOut` and `TestAnAddressIsSuspectFromAWastedConnectionUntilItShowsAToken`.
+The bounds are in `TestHellosFromEverNewAddressesHarmNobodyWhileEachCanHaveItsIntroduction` and `TestAFloodFromEverNewAddressesEvictsNoJoinerUntilEveryPlaceHasALaterOne`.
 
 **What failed.** Suspecting only the addresses that had got a place. A flood from 2,000 was learned too slowly, and 13 of 50 were served.

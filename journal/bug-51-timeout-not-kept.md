@@ -1,8 +1,6 @@
 # Bug 51: `Fletch-Timeout` was not kept
 
-Known issue: While a proxy is flooded, a request that waits for its turn at the throttle may be answered after its `Fletch-Timeout`. That concerns the first request of a connection, large bodies, and requests that are no operations.
-
-State: open
+State: fixed
 
 Found by: the review at 52a7f88
 
@@ -13,10 +11,13 @@ Found by: the review at 52a7f88
 **Fix.** Each waiter at the door has a timer, and all who are overdue are told. A refusal by timer earns no credit with the throttle. A request that a late poll lets in after half its time is refused.
 The time in which a request arrives counts, and a late body gets 408. The wait for a key ends at half the timeout with 503, since 401 would blame a token that may be good.
 
-**What is open.** A wait for the throttle has no timer. It comes before the head is parsed, so the timeout is not known yet. To parse and refuse without paying would give every flood a way round the throttle, which is [bug 25](bug-25-strangers-take-the-processor.md) again.
-An ordinary operation on a connection that has made one before does not wait there.
+A wait for the throttle ends with the timeout too, once the head has been read: with 429, or 408 for a body. What it owed stays owed.
+New connections have [a share of their own](admitting-a-crowd.md), so a crowd of them no longer delays any request on an open one, unless the proxy has a single core.
+
+**The bound.** A timeout is in its request's head, so nothing can keep it before that has been read, and under TLS not before the handshake. To do those without waiting would give every flood a way round the throttle,
+which is [bug 25](bug-25-strangers-take-the-processor.md) again. So `Fletch-Timeout` counts from when the proxy reads the request. It reads at once on a connection whose last request was an operation.
 
 **Tests.** `TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout`, `TestAFloodHoldsNoRefusalBackPastItsTimeout`, `TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout`, `TestASmallBodyThatStallsEndsWithItsTimeout` and `TestTheWaitForAnIssuersKeyCountsAgainstTheTimeout`.
-`TestAWaitForTheThrottleEndsWithTheTimeout` is expected to fail.
+`TestAWaitForTheThrottleEndsWithTheTimeout` and `TestACrowdOfNewConnectionsDelaysNoRequestOnAnOpenOne` are for the throttle.
 
 **Cost.** One more refusal for each connection in 10 s of overload. A slow upload needs a timeout to match.

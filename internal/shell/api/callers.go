@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
@@ -19,6 +20,7 @@ func (s *Server) authenticate(x *exchange) *problem.Problem {
 	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(secret) == 0 {
 		return problem.Unauthorized.Because("send a token, as Authorization: Bearer TOKEN")
 	}
+	x.conn.Socket.Deadline = x.Arrived.Add(x.Timeout + admit.Leeway)
 	checkedAt, p := s.auth.Authenticate(&x.incoming, secret)
 	if p != nil {
 		return p

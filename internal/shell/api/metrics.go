@@ -169,6 +169,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("fletch_watched_keys", stats.Feeds, "Keys that are watched here, or by other proxies through this one.")
 	gauge("fletch_watch_subscriptions", stats.Subscriptions, "Subscriptions of other proxies to those keys.")
 	gauge("fletch_backup_parts", stats.Parts, "Copies of shelves that are kept for backups under way.")
+	gauge("fletch_waiting_handshakes", conns.Lobby.Waiting(), "New connections that wait for their turn to begin TLS.")
 	gauge(MetricConnections, conns.Count(), "Open connections of clients.")
 	gauge(MetricConnectionLimit, conns.Limit, "The most connections of clients that may be open.")
 	gauge("fletch_cluster_version", int(current.Format.InUse), "The version of the formats that the cluster uses.")

@@ -831,6 +831,26 @@ paths:
                   token: {type: string, description: A service token's name.}
                   expires: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/progress:
+    get:
+      operationId: progress
+      summary: Whether this proxy answers, and how much of a large body it has received
+      security: []
+      description: Clients ask this while they wait, to tell a slow link or a busy cluster from a silent proxy.
+      parameters:
+        - {name: id, in: query, schema: {type: string}, description: The Idempotency-Key of a request that is under way.}
+      responses:
+        "200":
+          description: The proxy is there.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [received]
+                properties:
+                  received: {type: integer, description: "Bytes of that request's body. It is 0 before 8 KiB have come, and again once all have."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/issuers:
     get:
       operationId: listIssuers

@@ -43,6 +43,7 @@ var routeInputs = map[string]inputs{
 	"POST /v1/txn":              {body: true},
 	"GET /v1/watch":             {query: params{"key": several, "keys": several, "lease": boolean, "changes": boolean}},
 	"GET /v1/objects":           {query: params{"prefix": anyText, "after": anyText, "limit": filled, "values": filled}},
+	"GET /v1/progress":          {query: params{"id": filled}},
 	"GET /v1/where/{key}":       {query: params{"key": filled}},
 	"GET /v1/status":            {query: params{"traffic": boolean, "local": boolean, "current": boolean, "restart": boolean}},
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev/issuer"
-	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
@@ -71,15 +71,40 @@ func TestASmallBodyThatStallsEndsWithItsTimeout(t *testing.T) {
 	h.expect(readReply(t, answer), 408, "")
 }
 
+// The timeout is in a request's head, so it can bound only the waits that come after that has been read.
 func TestAWaitForTheThrottleEndsWithTheTimeout(t *testing.T) {
-	if knownbug.MayFail(t, 51, `the answer \d+ took`) {
-		return
+	const timeout = "Fletch-Timeout: 200ms"
+	for text, status := range map[string]int{
+		head("GET /v1/status", timeout):                                           429,
+		request("PUT /v1/objects/a", timeout+"\r\n", strings.Repeat("1", 40_000)): 408,
+	} {
+		h := start(t, Config{})
+		w := h.dial(t)
+		h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
+		h.server.shares.Other.Choke(time.Hour)
+		h.expect(w.say(text).reply(), status, "")
+		h.server.conns.CloseAll()
 	}
+}
+
+func TestACrowdOfNewConnectionsDelaysNoRequestOnAnOpenOne(t *testing.T) {
+	h := start(t, Config{Limits: Limits{Cores: 2}})
+	ann := h.login(admin.MaxLimit, 0).as("ann")
+	h.expect(h.send("GET /v1/caller", ""), 200, "")
+	h.server.shares.Arrivals.Choke(time.Hour)
+	h.expect(h.send("GET /v1/caller", "", ann), 200, "")
+	h.expect(h.send("PUT /v1/objects/a", strings.Repeat("1", 40_000)), 200, "")
+}
+
+func TestAProxyTellsHowMuchOfABodyHasArrived(t *testing.T) {
 	h := start(t, Config{})
-	h.server.shares.Arrivals.Choke(2 * time.Second)
-	began := time.Now()
-	got := h.send("GET /v1/objects/a", "", "Fletch-Timeout: 200ms")
-	if took := time.Since(began); took > time.Second {
-		t.Errorf("with Fletch-Timeout: 200ms, the answer %d took %v", got.StatusCode, took.Round(time.Millisecond))
+	id := client.NewID()
+	w := h.dial(t).say(head("PUT /v1/objects/a", "Idempotency-Key: "+id, "Content-Length: 30000"))
+	for _, total := range []string{"10000", "20000"} {
+		w.say(strings.Repeat("1", 10_000))
+		eventually(t, total+" bytes have arrived", func() bool { return strings.Contains(h.send("GET /v1/progress?id="+id, "").body, total) })
 	}
+	h.expect(h.send("GET /v1/progress?id="+client.NewID(), ""), 200, `"received":0`)
+	h.expect(h.send("GET /v1/progress", ""), 200, `"received":0`)
+	h.expect(w.say(strings.Repeat("1", 10_000)).reply(), 200, "")
 }

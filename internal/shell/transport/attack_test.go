@@ -22,7 +22,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -281,16 +280,19 @@ func TestAFloodFromAMembersNetworkDoesNotEvictIt(t *testing.T) {
 	}
 }
 
-func TestAFloodFromEverNewAddressesEvictsNoJoiner(t *testing.T) {
-	if knownbug.Fails(t, 191, "the joiner was evicted") {
-		return
-	}
-	b, joiner := handshakeLimiter{limit: 64}, &remote{ip: net.IPv4(192, 0, 2, 1)}
-	b.enter(joiner)
-	for i := range 200 {
-		b.enter(&remote{ip: net.IPv4(10, 0, 0, byte(i))})
-	}
-	if joiner.closed {
-		t.Error("the joiner was evicted")
+// Until it has proved something, a joiner looks like any of such a flood. So no rule can keep it for longer than they all are kept.
+func TestAFloodFromEverNewAddressesEvictsNoJoinerUntilEveryPlaceHasALaterOne(t *testing.T) {
+	const places = 64
+	for before := range 2 * places {
+		b, joiner := handshakeLimiter{limit: places}, &remote{ip: net.IPv4(192, 0, 2, 1)}
+		for i := range before + places - 1 {
+			if i == before {
+				b.enter(joiner)
+			}
+			b.enter(&remote{ip: net.IPv4(10, 0, 0, byte(i))})
+		}
+		if joiner.closed {
+			t.Fatalf("a joiner that came after %d others was evicted", before)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 )
@@ -57,6 +58,12 @@ func (c *Connection) condemnIfIdle() bool { return c.state.CompareAndSwap(waitin
 func (c *Connection) BeginOperation() {
 	c.Socket.EarnCredit()
 	c.Running.Store(true)
+}
+
+// Answered notes that a request has its answer, which may have yet to be sent.
+func (c *Connection) Answered() {
+	c.Socket.Deadline = time.Time{}
+	c.Running.Store(false)
 }
 
 // HasShown reports whether the connection counts for a token already.

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -105,11 +106,8 @@ func TestBuyersPassBrowsersAtTheDoor(t *testing.T) {
 	})
 }
 
-func TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrHalfItsTimeIsUp(t *testing.T) {
-	for _, c := range []struct {
-		busyFor time.Duration
-		want    bool
-	}{{2 * DoorPatience, true}, {DefaultTimeout * 3 / 4, false}} {
+func TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrItsTimeIsUp(t *testing.T) {
+	for busyFor, want := range map[time.Duration]error{2 * DoorPatience: nil, DefaultTimeout * 3 / 4: nil, longestInLine + 2*DefaultTimeout: ErrNoRoom} {
 		onDoorstep(t, func(t *testing.T, l *doorstep) {
 			lobby, ended := newLobby(1000), make(chan error, 2*PerPoll)
 			l.arrive(flood, object.Normal, 2*PerPoll)
@@ -121,16 +119,17 @@ func TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrHalfItsTimeIsUp(t *testing.T)
 			if synctest.Wait(); len(ended) > 0 {
 				t.Fatalf("%d handshakes passed a full door", len(ended))
 			}
-			l.poll(c.busyFor)
-			for len(ended) < cap(ended) {
-				l.poll(0)
+			time.Sleep(busyFor)
+			for l.poll(busyFor); len(ended) < cap(ended); synctest.Wait() {
+				if l.alarm.set {
+					l.poll(0)
+				}
+				time.Sleep(Leeway)
 			}
-			all := true
 			for range cap(ended) {
-				all = <-ended == nil && all
-			}
-			if all != c.want {
-				t.Errorf("after %v, that all went on is %t", c.busyFor, all)
+				if err := <-ended; !errors.Is(err, want) {
+					t.Fatalf("after %v a handshake got %v, and not %v", busyFor, err, want)
+				}
 			}
 		})
 	}

@@ -91,20 +91,32 @@ var ErrNoRoom = errors.New("this proxy has more new connections than it can take
 func (l *Lobby) Enter(c *Connection, door *Door) (err error) {
 	v := l.join(c)
 	defer func() { l.endCall(v, err == nil) }()
-	select {
-	case <-v.call:
-	case <-c.Socket.closed:
-		return net.ErrClosed
-	case <-time.After(longestInLine):
-		return ErrNoRoom
+	overdue := time.After(longestInLine)
+	err = await(v.call, c, overdue)
+	for err == nil {
+		if verdict, _ := door.Pass(handshakeClaim, DefaultTimeout); !verdict.Refused {
+			break
+		}
+		err = await(time.After(Leeway), c, overdue) // its client would only come back, at more cost
+	}
+	if err != nil {
+		return err
 	}
 	if hasHungUp(c.Socket.Conn) {
 		return net.ErrClosed
 	}
-	if verdict, _ := door.Pass(handshakeClaim, DefaultTimeout); verdict.Refused {
+	return c.Socket.Spend(SyscallCost)
+}
+
+func await[T any](event <-chan T, c *Connection, overdue <-chan time.Time) error {
+	select {
+	case <-event:
+		return nil
+	case <-c.Socket.closed:
+		return net.ErrClosed
+	case <-overdue:
 		return ErrNoRoom
 	}
-	return c.Socket.Spend(SyscallCost)
 }
 
 func (l *Lobby) join(c *Connection) *visit {
@@ -148,9 +160,10 @@ func (l *Lobby) graduate(c *Connection) {
 // abandon ends the visit of a connection that has been closed, if it is on one.
 func (l *Lobby) abandon(c *Connection) { l.change(func() { l.waste(c) }) }
 
-// waste makes no suspect in quiet times, when a health check harms nobody.
+// waste makes a suspect if places are short, or if it has left at once while others waited for the time of its
+// handshake. So a health check in quiet times makes none, and nor does a browser's spare connection.
 func (l *Lobby) waste(c *Connection) {
-	if wanted := l.placed.Len() > l.places/2 || l.line.Len() > 0; wanted && c.visit != nil && c.visit.place != nil {
+	if v := c.visit; v != nil && v.place != nil && (l.placed.Len() > l.places/2 || l.line.Len() > 0 && time.Since(v.since) < introduction) {
 		l.suspects.Add(c.Address)
 	}
 	l.remove(c)
@@ -217,6 +230,13 @@ func (l *Lobby) makeRoomFor(v *visit) bool {
 		_ = oldest.conn.Socket.Close()
 	}
 	return true
+}
+
+// Waiting counts the connections in line.
+func (l *Lobby) Waiting() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.line.Len()
 }
 
 func (l *Lobby) wakeAfter(wait time.Duration) {

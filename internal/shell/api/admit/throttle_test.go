@@ -75,9 +75,9 @@ func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
 		th := chokedFor(time.Minute)
 		c := &Connection{Socket: Socket{Conn: near, Account: Account{throttle: th}}}
 		u := &Uploads{free: 100, slow: time.Second, held: map[string]int64{}}
-		u.Grow(u.Begin("a", c), 50)
+		u.Grow(u.Begin("a", "", c), 50)
 		must(t, c.Socket.Spend(SyscallCost))
-		later := u.Begin("a", &Connection{})
+		later := u.Begin("a", "", &Connection{})
 		if u.Grow(later, 50) {
 			t.Error("an upload was cut off for the throttle's delay")
 		}

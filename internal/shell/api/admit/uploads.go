@@ -3,6 +3,7 @@ package admit
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,13 +26,16 @@ func NewUploads(bytes int64, slow time.Duration) *Uploads {
 
 // Upload is one large body. The lock of uploads guards it.
 type Upload struct {
-	token  string
-	conn   *Connection
-	began  time.Time
-	waited int64 // what its connection had waited for the throttle by then
-	size   int64
-	place  *list.Element // in arriving, until it has arrived or is cut off
-	cutOff bool
+	// Received counts its bytes so far. It needs no lock.
+	Received atomic.Int64
+
+	token, id string
+	conn      *Connection
+	began     time.Time
+	waited    int64 // what its connection had waited for the throttle by then
+	size      int64
+	place     *list.Element // in arriving, until it has arrived or is cut off
+	cutOff    bool
 }
 
 // age leaves out the waits for the throttle. Many uploads at once would otherwise
@@ -40,12 +44,25 @@ func (up *Upload) age() time.Duration {
 	return time.Since(up.began) - time.Duration(up.conn.Socket.waited.Load()-up.waited)
 }
 
-func (u *Uploads) Begin(token string, c *Connection) *Upload {
+// Begin takes the ID of the body's request, if it has one.
+func (u *Uploads) Begin(token, id string, c *Connection) *Upload {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	up := &Upload{token: token, conn: c, began: time.Now(), waited: c.Socket.waited.Load()}
+	up := &Upload{token: token, id: id, conn: c, began: time.Now(), waited: c.Socket.waited.Load()}
 	up.place = u.arriving.PushBack(up)
 	return up
+}
+
+// Received is how many bytes have come of the body with some ID. It is 0 unless that is still arriving.
+func (u *Uploads) Received(id string) (most int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for e := u.arriving.Front(); e != nil && id != ""; e = e.Next() {
+		if up := e.Value.(*Upload); up.id == id {
+			most = max(most, up.Received.Load())
+		}
+	}
+	return most
 }
 
 // Grow gives an upload room for size bytes in all, if there is any.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -99,6 +100,8 @@ func (s *Authenticator) Authenticate(x *Request, secret []byte) (now object.Mill
 		identity, err := s.users.Verify(secret, hash, now, x.Connection.Socket.Spend, x.awaitKey)
 		if errors.Is(err, errNoKeyYet) {
 			return 0, problem.Unavailable.Because("%v", err)
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, problem.Overloaded.Because(admit.DoorFull)
 		} else if err != nil {
 			return 0, problem.Unauthorized.Because("%v", err)
 		}
