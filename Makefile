@@ -126,6 +126,7 @@ clients: build
 	$(npm) test
 	cd clients/python && python3 -B -m unittest
 	go test -count 1 ./internal/shell/typegen -compilers
+	go test -C test/e2e -count 1 -run TestTheOtherClientsPlayTheScenarios -other-clients
 
 bundle:
 	$(npm) run bundle

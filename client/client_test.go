@@ -72,7 +72,7 @@ func newFleet(t *testing.T, hedgeAfter time.Duration, scripts ...[]step) *fleet 
 			continue
 		}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/healthz" { // which is no attempt
+			if r.URL.Path == "/healthz" || r.URL.Path == "/v1/progress" { // which are no attempts
 				return
 			}
 			if r.URL.Path == "/v1/status" && r.URL.Query().Get("local") == "true" { // nor is this

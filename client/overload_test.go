@@ -29,8 +29,13 @@ func (s inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // withProxies runs a test with a client of the proxies a and b.
 func withProxies(t *testing.T, answer step, test func(*testing.T, *client.Client)) {
+	proxy := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/progress" { // which is no attempt
+			answer(w, r)
+		}
+	}
 	synctest.Test(t, func(t *testing.T) {
-		c, err := client.NewInformed(client.Config{URLs: []string{"http://a", "http://b"}, Token: "t", Transport: inMemory(answer)})
+		c, err := client.NewInformed(client.Config{URLs: []string{"http://a", "http://b"}, Token: "t", Transport: inMemory(proxy)})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -10,6 +10,9 @@ import (
 // avoidFor is how long a proxy that failed or fell silent comes last.
 const avoidFor = 5 * time.Second
 
+// probeRoundTrips allows for a new connection, with TLS, and has one to spare.
+const probeRoundTrips = 4
+
 // roster knows the proxies, and which of them have failed lately. It is shared
 // by all operations of a client, so that only the first pays for finding out.
 type roster struct {
@@ -17,11 +20,19 @@ type roster struct {
 
 	mu     sync.Mutex
 	failed []time.Time
-	heard  []time.Time // when an answer last began to arrive
+	signs  []signs
+}
+
+// signs are the signs of life that a client has had from a proxy.
+type signs struct {
+	heard    time.Time     // when an answer last began to arrive
+	served   time.Time     // the same, leaving out probes
+	probed   time.Time     // when it was last asked whether it is there
+	quickest time.Duration // the shortest wait for an answer lately
 }
 
 func newRoster(urls []string) *roster {
-	return &roster{urls: urls, failed: make([]time.Time, len(urls)), heard: make([]time.Time, len(urls))}
+	return &roster{urls: urls, failed: make([]time.Time, len(urls)), signs: make([]signs, len(urls))}
 }
 
 func (r *roster) avoid(proxy int) {
@@ -42,16 +53,47 @@ func (r *roster) favour(url string) {
 	}
 }
 
-func (r *roster) hear(proxy int) {
+func (r *roster) hear(proxy int, asked time.Time, served bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.heard[proxy] = time.Now()
+	s, took := &r.signs[proxy], time.Since(asked)
+	if !s.heard.IsZero() {
+		took = min(took, s.quickest+(took-s.quickest)/8) // it falls at once, and rises slowly
+	}
+	s.heard, s.quickest = time.Now(), took
+	if served {
+		s.served = s.heard
+	}
 }
 
-func (r *roster) heardSince(proxy int, t time.Time) bool {
+func (r *roster) servedSince(proxy int, t time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.heard[proxy].After(t)
+	return r.signs[proxy].served.After(t)
+}
+
+// judge says whether a proxy that has owed an answer since some time should be probed now, or has failed that test.
+// One probe does for all attempts that began before it. A proxy that has never been heard may be far, or have
+// a crowd to admit, so it is left alone until its attempt's place is needed.
+func (r *roster) judge(proxy int, asked time.Time, hedgeAfter time.Duration) (probe, silent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.signs[proxy]
+	probeAfter, allowed := max(hedgeAfter*3/10, 2*s.quickest), max(hedgeAfter/5, probeRoundTrips*s.quickest)
+	if s.heard.IsZero() {
+		probeAfter, allowed = (maxUnderWay-1)*hedgeAfter, hedgeAfter
+	}
+	if s.served.After(asked) {
+		asked = s.served
+	}
+	switch {
+	case s.heard.After(asked), time.Since(asked) < probeAfter:
+		return false, false
+	case !s.probed.After(asked):
+		s.probed = time.Now()
+		return true, false
+	}
+	return false, time.Since(s.probed) >= allowed
 }
 
 // losses has the time that one operation or watch has lost at each proxy.

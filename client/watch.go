@@ -106,6 +106,9 @@ type watchedKey struct {
 	value []byte
 }
 
+// returnSpread is the time over which the watchers of a proxy that has ended come to the next. Operations, which do not wait, go ahead of them.
+const returnSpread = 500 * time.Millisecond
+
 func (w *watch) run(ctx context.Context) *Error {
 	began := time.Now()
 	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
@@ -129,16 +132,17 @@ func (w *watch) run(ctx context.Context) *Error {
 				w.setStale(name, true)
 			}
 		}
+		var spread time.Duration
 		if time.Since(opened) > watchSilence {
 			pause = firstPause
+			if live > 0 {
+				spread = rand.N(returnSpread)
+			}
 		}
 		if len(w.client.proxies.urls) > 1 && end.err.Status != http.StatusTooManyRequests {
 			end.err.RetryAfter = 0 // it speaks for that proxy alone
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(backoff(pause, end.err.RetryAfter, 0)):
-		}
+		sleep(ctx, spread+backoff(pause, end.err.RetryAfter, 0))
 		if !lacksToken(end.err) && (live > 0 || !returning) { // a vain return is the same outage, and counts once
 			w.leave(proxy, opened, live)
 		}

@@ -88,6 +88,7 @@ These three were written after the fact.
 | [wrong-clocks](wrong-clocks.md) | remembering which IDs are too old, when clocks have jumped |
 | [settled](settled.md) | when an operator may take the next proxy down |
 | [storefront](storefront.md) | a shop with no backend: one account for each person, payments that repeat, and shoppers' wrong clocks |
+| [telling-slow-from-silent](telling-slow-from-silent.md) | when a client sends a copy to another proxy |
 | [client-retries](client-retries.md) | when a client may say "refused" |
 | [clients-under-overload](clients-under-overload.md) | waiting for a turn, and holding back only what would be refused |
 
@@ -109,6 +110,7 @@ These three were written after the fact.
 ## What an operation costs
 | | |
 |---|---|
+| [admitting-a-crowd](admitting-a-crowd.md) | a lobby for handshakes, and shares of the cores |
 | [floods](floods.md) | sharing the API's processor, bodies and connections among clients |
 | [giving-way](giving-way.md) | who loses a connection or a stream when a crowd of accounts fills a proxy |
 | [fair-shares](fair-shares.md) | what users are charged for absent keys and large args; IDs with false dates; a newcomer among a crowd at the throttle |

@@ -1,8 +1,6 @@
 # Bug 252: over a slow link, the copies of a large request kept each other from finishing
 
-Known issue: If a client has several URLs behind one slow link, on which a large request or answer alone takes over about 3 s, its copies to other proxies share that link and may all time out. A write then ends as "unknown": with nine URLs at 30 kB/s, `fletch put` stores 87 kB, but not 96 kB. Give such a client a single URL.
-
-State: open
+State: fixed
 
 Found by: a tester of the clients
 
@@ -33,6 +31,7 @@ Where the kernel itself made the link slow, that worked: at 30 kB/s a put of 170
 But a relay or a balancer before the slow link acknowledges everything at once, and there 105 kB was still unknown. A paused proxy's kernel acknowledges too, so 35 kB behind three of those took 6.9 s in place of 5.2.
 It also needs other code for each system, and `fetch` has nothing like it. It was not kept.
 
-**Left to try.** The same rule for an answer, whose bytes every client sees. That would not help a write.
+**Fix.** A client [asks the proxy how much has arrived](telling-slow-from-silent.md), counts an answer's bytes itself, and sends no copy while they move fast enough.
+Behind a balancer, an upload's progress may be hidden from it.
 
-**Test.** `TestCopiesOfALargeRequestDoNotShareASlowLinkForEver` is expected to fail, as are its likes in `clients/typescript/test/slowlink.test.ts` and `clients/python/tests/test_large.py`. Each has a control that must pass: the same link with one URL.
+**Test.** The slow links of `clients/scenarios.json`, in `TestTheGoClientPlaysTheScenarios` and `TestTheOtherClientsPlayTheScenarios`.

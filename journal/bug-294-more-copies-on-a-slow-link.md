@@ -1,8 +1,6 @@
 # Bug 294: with a short timeout, a slow upload earns copies that keep it from finishing
 
-Known issue: With a short timeout, such as the command line's 10 s, and more than three URLs behind one slow link, a write that alone takes about 3 to 4 s to send ends as "unknown", though it succeeds with three URLs. Give such a client fewer URLs, or a longer timeout.
-
-State: open
+State: fixed
 
 Found by: a tester of the fix of [bug 278](bug-278-three-silent-proxies-use-up-a-short-timeout.md), which caused it
 
@@ -32,4 +30,6 @@ So it trades this bug for one that takes every large body, not a narrow range of
 
 **Why the fix of bug 278 stays.** That bug failed every command, of any size, and needed only the loss of a region. This one needs a slow link and a body in a narrow range of sizes.
 
-**Test.** `TestAShortTimeoutIsEnoughForASlowPutToNineURLs` is expected to fail. Its control, with three URLs, must pass.
+**Fix.** That of bug 252: the client [asks the proxy](telling-slow-from-silent.md). The three cases of the table now take 3.8, 2.5 and 5.5 s in the Go client.
+
+**Test.** They are in `clients/scenarios.json`.

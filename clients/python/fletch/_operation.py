@@ -1,23 +1,21 @@
-import http.client
 import math
 import queue
 import random
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
 from ._errors import Failure, FletchError, Refused, Unknown
-from ._proxies import Line, Losses, Proxy, choose, favour
+from ._progress import LARGE_BODY, Transfer, probe
+from ._proxies import MAX_UNDER_WAY, NETWORK_ERRORS, Line, Losses, Proxy, choose, favour
 from ._throttle import TURN_SPREAD, Throttle, names_of
 from ._tokens import Tokens
 
-MAX_UNDER_WAY = 3  # the number of places for the open attempts of one operation
 # An operation returns to a proxy that failed it after a pause, which doubles.
 FIRST_PAUSE, LONGEST_PAUSE = 0.05, 2.0
 MAX_ATTEMPT = 10.0  # the longest that one proxy is asked to try
 GRACE = 2.0  # the time allowed for that proxy's answer to travel
-
-NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
 
 def backoff(pause: float, retry_after: float, left: float = math.inf) -> float:
@@ -53,11 +51,14 @@ class Request:
         return f"{self.path if self.method == 'POST' else self.method} {self.headers.get('Fletch-Priority', '')}"
 
 
-def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: Line) -> bytes | Failure:
+def attempt_time(deadline: float) -> float:
+    """How long a proxy is asked to try. It gives up a little before the caller, so that its reason arrives."""
+    return max(min((deadline - time.monotonic()) * 0.9, MAX_ATTEMPT), 0.001)
+
+
+def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: Line, transfer: Transfer) -> bytes | Failure:
     """Sends a request once. Unlike most HTTP libraries, http.client never resends one by itself."""
-    began = time.monotonic()
-    # The proxy gives up a little before the caller, so that its reason arrives.
-    wait = max(min((deadline - began) * 0.9, MAX_ATTEMPT), 0.001)
+    began, wait = time.monotonic(), attempt_time(deadline)
     try:
         connection = proxy.connect(wait + GRACE)
     except NETWORK_ERRORS as cause:
@@ -69,8 +70,8 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
     try:
         connection.sock.settimeout(wait + GRACE)
         response = proxy.cluster.send(connection, request.method, proxy.prefix + request.path, request.body, headers, bool(request.keys))
-        proxy.heard_at = time.monotonic()
-        body = response.read()
+        proxy.hear(began, served=True)
+        body = transfer.download(response, deadline - time.monotonic())
     except NETWORK_ERRORS as cause:
         line.release()
         proxy.discard(connection, began)
@@ -97,6 +98,10 @@ def _refuses_every_copy(proxy: Proxy, request: Request, failure: Failure) -> boo
     return failure.status in (405, 413, 422) or failure.status == 400 and not request.serial  # a command also gets 400 for the state of the cluster
 
 
+def _start(target: Callable[..., object], *args: object) -> None:
+    threading.Thread(target=target, args=args, name="fletch", daemon=True).start()
+
+
 class Operation:
     """One request on its way to a final answer.
 
@@ -112,10 +117,12 @@ class Operation:
         self._request = request
         self._hedge_after = hedge_after
         self._deadline = time.monotonic() + min(timeout, threading.TIMEOUT_MAX / 2)  # a thread cannot wait for any time
-        self._patience = timeout * 2 / 5  # how long an attempt at a silent proxy keeps its place
+        self._patience = timeout * 2 / 5  # how long an attempt at a proxy that serves nobody keeps its place
         self._results: queue.SimpleQueue[tuple[Proxy, bytes | Failure]] = queue.SimpleQueue()
 
         self._under_way: dict[Proxy, Line] = {}
+        self._silent: set[Proxy] = set()  # those of them that have not even answered a probe
+        self._transfer = Transfer(hedge_after)
         self._asked: dict[Proxy, float] = {}
         self._losses: Losses = dict.fromkeys(proxies, 0.0)
         self._pause = dict.fromkeys(proxies, 0.0)
@@ -146,11 +153,13 @@ class Operation:
                 for silent in self._under_way:  # it was told to answer before the deadline
                     silent.avoid()
                 break
+            self._listen(now)
             try:
-                proxy, end = self._results.get(timeout=min(self._advance(now), self._deadline) - now)
+                proxy, end = self._results.get(timeout=min(self._advance(now) - now, self._deadline - now, max(self._hedge_after / 10, 0.001)))
             except queue.Empty:
                 continue
-            del self._under_way[proxy]
+            self._under_way.pop(proxy).cut()  # which ends its probes
+            self._silent.discard(proxy)
             self._throttle.learn(self._names, end, time.monotonic())
             if isinstance(end, bytes):
                 if self._request.scouts:
@@ -161,11 +170,25 @@ class Operation:
             self._failed(proxy, end)
         return None
 
+    def _listen(self, now: float) -> None:
+        """Probes the proxies that keep the operation waiting. If all prove silent, the next attempt is due at once."""
+        if len(self._under_way) in (0, len(self._proxies)) or self._request.serial or self._hopeless:
+            return
+        self._silent.clear()
+        for proxy, line in self._under_way.items():
+            verdict = proxy.judge(self._asked[proxy], self._hedge_after, now)
+            if verdict == "probe":
+                _start(probe, proxy, line.branch())
+            elif verdict == "silent":
+                self._silent.add(proxy)
+        if len(self._silent) == len(self._under_way):
+            self._next = now
+
     def _advance(self, now: float) -> float:
         """Starts an attempt if one is due, and returns when to look again."""
         if self._hopeless:
             return self._deadline
-        due = max(self._next, self._turn)
+        due = max(self._next, self._turn, self._transfer.holds_until)
         if due > now:
             return due
         refusal = None if self._started else self._throttle.holds_back(self._names, now)
@@ -185,23 +208,31 @@ class Operation:
         request = self._request
         if all(self._pause.values()):  # every proxy has failed it
             request = replace(request, headers={**request.headers, "Fletch-Last-Resort": "1"})
-        threading.Thread(target=self._attempt, args=(proxy, request, self._under_way[proxy]), name="fletch", daemon=True).start()
+        _start(self._attempt, proxy, request, self._under_way[proxy], self._transfer, len(self._under_way) == 1)
         return self._next
 
     def _places_taken(self, now: float) -> int:
-        """Leaves out an attempt whose proxy has answered nobody for all of the operation's patience, or three silent proxies would use up a short timeout.
+        """Leaves out an attempt whose proxy is silent, or has served nobody for all of the operation's patience. Three of those would use up a short timeout.
 
-        Such an attempt stays open. A proxy that is only busy answers others, and earns no more copies.
+        Such an attempt stays open. A proxy that is only busy serves others, and earns no more copies.
         """
-        return sum(now - self._asked[p] < self._patience or p.heard_at > self._asked[p] for p in self._under_way)
+        return sum(now - self._asked[p] < self._patience or p.served_at > self._asked[p] for p in self._under_way.keys() - self._silent)
 
-    def _attempt(self, proxy: Proxy, request: Request, line: Line) -> None:
-        end = self._tokens.use(lambda token: attempt(proxy, request, token, self._deadline, line))
+    def _attempt(self, proxy: Proxy, request: Request, line: Line, transfer: Transfer, alone: bool) -> None:
+        size = len(request.body or b"")
+        if size > LARGE_BODY and len(self._proxies) > 1:
+            if not alone and not transfer.await_link(proxy, line.branch()):
+                self._results.put((proxy, Failure(Refused, f"{proxy.address} did not answer")))
+                return
+            _start(transfer.follow_upload, proxy, line.branch(), self._id(), size, attempt_time(self._deadline), alone)
+        end = self._tokens.use(lambda token: attempt(proxy, request, token, self._deadline, line, transfer))
         self._results.put((proxy, end))
 
     def _failed(self, proxy: Proxy, failure: Failure) -> None:
         now = time.monotonic()
         self._uncertain |= failure.kind is Unknown
+        if not self._under_way:
+            self._transfer = Transfer(self._hedge_after)
         if not self._hopeless:
             self._last = failure
         self._losses[proxy] += now - self._asked[proxy]

@@ -5,6 +5,7 @@ import socket
 import ssl
 import threading
 import time
+from typing import Literal
 from urllib.parse import urlsplit
 
 from ._cluster import Cluster
@@ -13,6 +14,10 @@ AVOID_FOR = 5.0  # how long a proxy that failed or fell silent comes last
 CONNECT_TIMEOUT = 5.0
 IDLE_FOR = 30.0  # how long an idle connection may be used again. A firewall may forget it, and each would then cost an attempt
 MAX_IDLE = 256  # connections to one proxy
+MAX_UNDER_WAY = 3  # the number of places for the open attempts of one operation
+PROBE_ROUND_TRIPS = 4  # allows for a new connection, with TLS, and has one to spare
+
+NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
 
 class Proxy:
@@ -31,6 +36,37 @@ class Proxy:
         self.prefix = self._url.path.rstrip("/")
         self.failed_at = -math.inf
         self.heard_at = -math.inf  # when an answer last began to arrive
+        self.served_at = -math.inf  # the same, leaving out probes
+        self._probed_at = -math.inf  # when it was last asked whether it is there
+        self._quickest: float | None = None  # the shortest wait for an answer lately
+
+    def hear(self, asked: float, *, served: bool) -> None:
+        with self._lock:
+            self.heard_at = time.monotonic()
+            if served:
+                self.served_at = self.heard_at
+            took = self.heard_at - asked
+            before = took if self._quickest is None else self._quickest
+            self._quickest = min(took, before + (took - before) / 8)  # it falls at once, and rises slowly
+
+    def judge(self, asked: float, hedge_after: float, now: float) -> Literal["wait", "probe", "silent"]:
+        """Says whether a proxy that has owed an answer since some time should be probed now, or has failed that test.
+
+        One probe does for all attempts that began before it. A proxy that has never been heard may be far, or have
+        a crowd to admit, so it is left alone until its attempt's place is needed.
+        """
+        with self._lock:
+            if self._quickest is None:
+                probe_after, allowed = (MAX_UNDER_WAY - 1) * hedge_after, hedge_after
+            else:
+                probe_after, allowed = max(0.3 * hedge_after, 2 * self._quickest), max(0.2 * hedge_after, PROBE_ROUND_TRIPS * self._quickest)
+            since = max(asked, self.served_at)
+            if self.heard_at > since or now - since < probe_after:
+                return "wait"
+            if self._probed_at > since:
+                return "wait" if now - self._probed_at < allowed else "silent"
+            self._probed_at = now
+            return "probe"
 
     def avoid(self) -> None:
         self.failed_at = time.monotonic()
@@ -105,27 +141,43 @@ class Line:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._sock: socket.socket | None = None
-        self._cut = False
+        self._cut = threading.Event()
+        self._branches: list[Line] = []
         self.used = False  # set once something may have been sent, and final after a cut
+
+    def branch(self) -> "Line":
+        """Makes a line for probes, which is cut with this one."""
+        line = Line()
+        with self._lock:
+            self._branches.append(line)
+            if self._cut.is_set():
+                line.cut()
+        return line
+
+    def sleep(self, seconds: float) -> bool:
+        """Reports False if the line is cut first."""
+        return not self._cut.wait(seconds)
 
     def hold(self, sock: socket.socket) -> bool:
         """Begins the use of a socket, and reports whether it may be used."""
         with self._lock:
-            if not self._cut:
+            if not self._cut.is_set():
                 self._sock = sock
                 self.used = True
-            return not self._cut
+            return not self._cut.is_set()
 
     def release(self) -> bool:
         """Ends that use, and reports whether the socket is still whole."""
         with self._lock:
             self._sock = None
-            return not self._cut
+            return not self._cut.is_set()
 
     def cut(self) -> None:
         """Ends the line for good."""
         with self._lock:
-            self._cut = True
+            self._cut.set()
+            for branch in self._branches:
+                branch.cut()
             if self._sock is None:
                 return
             try:

@@ -65,6 +65,9 @@ class Handler(BaseHTTPRequestHandler):
 
     def play(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.path.startswith("/v1/progress"):  # which is no attempt
+            answer(200, {"received": 0})(self)
+            return
         acts, requests = self.server.acts, self.server.requests
         requests.append((time.monotonic(), self.headers))
         acts[min(len(requests), len(acts)) - 1](self)

@@ -2,6 +2,10 @@ import type { Cluster } from "./cluster.js";
 
 /** How long a proxy that failed or fell silent comes last. */
 const avoidForMs = 5_000;
+/** The number of places for the open attempts of one operation. */
+export const maxUnderWay = 3;
+/** Allows for a new connection, with TLS, and has one to spare. */
+const probeRoundTrips = 4;
 
 /** A proxy as all operations of a client know it, so that only the first pays for finding it dead. */
 export interface Proxy {
@@ -10,6 +14,41 @@ export interface Proxy {
   failedAt: number;
   /** When an answer last began to arrive. */
   heardAt: number;
+  /** The same, leaving out probes. */
+  servedAt: number;
+  /** When it was last asked whether it is there. */
+  probedAt: number;
+  /** The shortest wait for an answer lately. */
+  quickestMs?: number;
+}
+
+export function newProxy(url: string, cluster: Cluster): Proxy {
+  return { url: new URL(url).href.replace(/\/+$/, ""), cluster, failedAt: -Infinity, heardAt: -Infinity, servedAt: -Infinity, probedAt: -Infinity };
+}
+
+export function hear(proxy: Proxy, askedAt: number, served: boolean): void {
+  proxy.heardAt = performance.now();
+  if (served) proxy.servedAt = proxy.heardAt;
+  const tookMs = proxy.heardAt - askedAt;
+  const before = proxy.quickestMs ?? tookMs;
+  proxy.quickestMs = Math.min(tookMs, before + (tookMs - before) / 8); // it falls at once, and rises slowly
+}
+
+/**
+ * Says whether a proxy that has owed an answer since some time should be probed now, or has failed that test.
+ * One probe does for all attempts that began before it. A proxy that has never been heard may be far, or have
+ * a crowd to admit, so it is left alone until its attempt's place is needed.
+ */
+export function judge(proxy: Proxy, askedAt: number, hedgeAfterMs: number, now: number): "wait" | "probe" | "silent" {
+  const [probeAfterMs, allowedMs] =
+    proxy.quickestMs === undefined
+      ? [(maxUnderWay - 1) * hedgeAfterMs, hedgeAfterMs]
+      : [Math.max(0.3 * hedgeAfterMs, 2 * proxy.quickestMs), Math.max(0.2 * hedgeAfterMs, probeRoundTrips * proxy.quickestMs)];
+  const since = Math.max(askedAt, proxy.servedAt);
+  if (proxy.heardAt > since || now - since < probeAfterMs) return "wait";
+  if (proxy.probedAt > since) return now - proxy.probedAt < allowedMs ? "wait" : "silent";
+  proxy.probedAt = now;
+  return "probe";
 }
 
 /** The time that one operation or watch has lost at each proxy. */

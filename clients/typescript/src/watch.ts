@@ -3,6 +3,7 @@ import { States, watchPath } from "./changes.js";
 import { FletchError, type Problem } from "./error.js";
 import { Lease, silenceMs } from "./lease.js";
 import { backoff, permanent } from "./operation.js";
+import { sleep } from "./progress.js";
 import { choose, lose, type Losses, type Proxy } from "./proxies.js";
 import { lacksToken, noToken, type Tokens } from "./token.js";
 
@@ -14,6 +15,8 @@ const realWaitMs = 100;
  */
 const firstPatienceMs = 3_000;
 const longestPatienceMs = 30_000;
+/** The time over which the watchers of a proxy that has ended come to the next. Operations, which do not wait, go ahead of them. */
+const returnSpreadMs = 500;
 const firstPauseMs = 50;
 const longestPauseMs = 2_000;
 
@@ -87,7 +90,8 @@ export class Watch<T> {
       }
       if (now - opened > silenceMs) pauseMs = firstPauseMs;
       const binding = this.#proxies.length === 1 || problem.status === 429; // otherwise it speaks for that proxy alone
-      await sleep(backoff(pauseMs, binding ? problem.retryAfterMs : 0), signal);
+      const spreadMs = live > 0 && now - opened > silenceMs ? Math.random() * returnSpreadMs : 0;
+      await sleep(spreadMs + backoff(pauseMs, binding ? problem.retryAfterMs : 0), signal);
       // A vain return is the same outage, and counts once.
       if (!lacksToken(problem) && (live > 0 || !returning)) this.#leave(proxy, opened, live);
     }
@@ -238,16 +242,4 @@ export class Watch<T> {
     key.stale = stale;
     yield { type: stale ? "stale" : "live", key: name };
   }
-}
-
-function sleep(ms: number, signal?: AbortSignal): Promise<void> {
-  return new Promise((resolve) => {
-    const wake = () => {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", wake);
-      resolve();
-    };
-    const timer = setTimeout(wake, signal?.aborted ? 0 : ms);
-    signal?.addEventListener("abort", wake);
-  });
 }

@@ -4,27 +4,8 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { describe, test, type TestContext } from "node:test";
 
-import { Client, type FletchError } from "../src/index.js";
+import { Client } from "../src/index.js";
 import "./informed.js";
-
-/** Returns a client of proxies, one for each letter, behind one link, on which a transfer gets through only if it is alone for 1.5 s. */
-async function behindSlowLink(t: TestContext, proxies = "abcd"): Promise<Client> {
-  let users = 0;
-  const server = createServer((request, response) => {
-    request.resume();
-    if (request.method === "GET") response.write(" ");
-    users++;
-    let ticksAlone = 0;
-    const tick = setInterval(() => {
-      ticksAlone = users === 1 ? ticksAlone + 1 : 0;
-      if (ticksAlone === 30) response.end('{"version":7}');
-    }, 50);
-    response.on("close", () => (users--, clearInterval(tick)));
-  }).listen(0, "127.0.0.1");
-  await once(server, "listening");
-  t.after(() => server.close().closeAllConnections());
-  return new Client({ urls: [...proxies].map((proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`), token: "t", hedgeAfterMs: 100 });
-}
 
 /** Returns a client whose first proxies are silent, and whose last answers at once. */
 async function behindSilentProxies(t: TestContext, silent: number): Promise<Client> {
@@ -37,33 +18,7 @@ async function behindSilentProxies(t: TestContext, silent: number): Promise<Clie
   return new Client({ urls: Array.from({ length: silent + 1 }, (_, proxy) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/${proxy}`), token: "t" });
 }
 
-/** Expects a check to fail with this outcome, as long as bug 252 is open. Passing depends on timing, so it is only reported. */
-async function knownBug(t: TestContext, outcome: string, check: () => Promise<void>): Promise<void> {
-  try {
-    await check();
-    t.diagnostic("the test of open bug 252 has passed. If the bug is mended, take the mark off");
-  } catch (error) {
-    if ((error as FletchError).outcome !== outcome) throw error;
-    t.todo(`open bug 252 shows as expected: ${error}`);
-  }
-}
-
-describe("slow links and silent proxies", { concurrency: true }, () => {
-  // The controls of the two expected failures.
-  test("a large body crosses a slow link to one URL", async (t) => {
-    assert.equal(await (await behindSlowLink(t, "a")).put("k", "x".repeat(200_000)), 7);
-  });
-
-  test("a large answer crosses a slow link from one URL", async (t) => {
-    assert.equal((await (await behindSlowLink(t, "a")).get("k"))?.version, 7);
-  });
-
-  test("copies of a large body do not share a slow link for ever", (t) =>
-    knownBug(t, "unknown", async () => assert.equal(await (await behindSlowLink(t)).put("k", "x".repeat(200_000)), 7)));
-
-  test("copies of a large answer do not share a slow link for ever", (t) =>
-    knownBug(t, "refused", async () => assert.equal((await (await behindSlowLink(t)).get("k"))?.version, 7)));
-
+describe("silent regions", { concurrency: true }, () => {
   test("a large write gets past a silent region", async (t) => {
     assert.equal(await (await behindSilentProxies(t, 5)).put("k", "x".repeat(200_000)), 7);
   });

@@ -1,0 +1,108 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+)
+
+// stalled is a cluster that has answered one write, and keeps all others waiting for 10 s.
+type stalled struct {
+	*client.Client
+	probes atomic.Int32
+	mu     sync.Mutex
+	copies []time.Duration // when each came
+}
+
+func newStalled(t *testing.T, answersProbes bool) *stalled {
+	s, began := new(stalled), time.Now()
+	proxy := func(w http.ResponseWriter, r *http.Request) {
+		defer succeed(w, r)
+		switch {
+		case strings.Contains(r.URL.String(), "first"):
+			return
+		case r.URL.Path == "/v1/progress":
+			if s.probes.Add(1); answersProbes {
+				return
+			}
+		default:
+			s.mu.Lock()
+			s.copies = append(s.copies, time.Since(began))
+			s.mu.Unlock()
+		}
+		select {
+		case <-r.Context().Done():
+		case <-time.After(10 * time.Second):
+		}
+	}
+	var err error
+	s.Client, err = client.NewInformed(client.Config{URLs: strings.Fields("http://a http://b http://c http://d http://e"), Token: "t", Transport: inMemory(proxy)})
+	if err == nil {
+		_, err = s.Put(t.Context(), "first", 1)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestOnlySilenceEarnsEarlierAndMoreCopies(t *testing.T) {
+	const ms = time.Millisecond
+	for answersProbes, want := range map[bool][]time.Duration{
+		true:  {0, 1000 * ms, 2000 * ms},
+		false: {0, 500 * ms, 1500 * ms, 2500 * ms, 3500 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStalled(t, answersProbes)
+			if _, err := s.Put(t.Context(), "k", 1); err != nil || !slices.Equal(s.copies, want) {
+				t.Errorf("that proxies answer probes is %t, and copies came at %v: %v", answersProbes, s.copies, err)
+			}
+		})
+	}
+}
+
+func TestOperationsThatWaitTogetherShareTheirProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStalled(t, true)
+		var all sync.WaitGroup
+		for range 100 {
+			all.Go(func() { _, _ = s.Put(t.Context(), "k", 1) })
+		}
+		if all.Wait(); s.probes.Load() != 3 {
+			t.Errorf("three proxies got %d probes", s.probes.Load())
+		}
+	})
+}
+
+func TestTheWatchersOfAProxyDoNotAllComeBackTogether(t *testing.T) {
+	var stale []time.Duration
+	for range 40 {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := client.NewInformed(client.Config{URLs: []string{"http://up"}, Token: "t", Transport: new(streams)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+			defer cancel()
+			var since time.Time
+			for e, err := range c.Watch(ctx, "k", "j") {
+				if err == nil && e.Kind == client.Live {
+					stale = append(stale, time.Since(since))
+					break
+				}
+				since = time.Now()
+			}
+		})
+	}
+	if slices.Max(stale)-slices.Min(stale) < 250*time.Millisecond || slices.Max(stale) > 550*time.Millisecond {
+		t.Errorf("they came back after %v to %v", slices.Min(stale), slices.Max(stale))
+	}
+}

@@ -1,0 +1,17 @@
+// Plays one scenario of ../../scenarios.json for test/e2e/scenarios_test.go, which describes the dialogue.
+import { createInterface } from "node:readline";
+
+import { Client, type FletchError } from "../src/index.js";
+
+const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
+const order = JSON.parse((await lines.next()).value);
+const client = new Client({ urls: order.urls, token: order.token, timeoutMs: 1000 * order.timeout_s, hedgeAfterMs: 1000 * order.hedge_after_s });
+if (order.warm) await client.put(`${order.key}-warm`, 1, { timeoutMs: 60_000 });
+console.log("ready");
+await lines.next();
+try {
+  if (order.do === "put") await client.put(order.key, order.value);
+  console.log(order.do === "put" || (await client.get(order.key))?.value === order.value ? "success" : "a wrong value");
+} catch (error) {
+  console.log((error as FletchError).outcome);
+}

@@ -1,0 +1,48 @@
+# Telling a slow link from a silent proxy
+
+## The problem
+A client took a second without an answer for silence, and sent a copy. On a slow link the copies then starved each other ([bug 252](bug-252-copies-share-a-slow-link.md), [294](bug-294-more-copies-on-a-slow-link.md)).
+Each rule against that broke the way past a silent region ([263](bug-263-large-put-fails-with-a-silent-region.md), [278](bug-278-three-silent-proxies-use-up-a-short-timeout.md)). Six attempts failed, since all guessed from the same lack of news.
+
+## The options
+- **What the client's kernel knows** had been tried. A relay acknowledges everything at once, a paused proxy's kernel does too, and `fetch` shows none of it.
+- **Interim answers (102) on the same connection** would not queue behind the upload. `fetch` hides them, and Python's library takes them for the answer. Not built.
+- **The pings of a multiplexed connection.** The API stays HTTP/1.1, and a browser hides those too.
+- **Ask the proxy, on another connection** (chosen). Only the proxy knows how much has arrived, and any HTTP library can ask. [docs/clients.md](../docs/clients.md) has the rules.
+
+Three of the rules each come from a case in which the plain idea fails on paper:
+
+- *Progress counts only at a pace that would finish in time.* Otherwise a path of 3 kB/s to the nearest proxies would hold a client for ever, as the attempt with `/readyz` did.
+- *A large copy first probes its own proxy.* On a link with a deep queue, the news of progress is seconds late. That probe is delayed as much, so the two can be compared.
+- *A proxy that was never heard is probed late.* When a proxy dies, its shoppers all wait in their next proxy's lobby. An early probe would double their handshakes.
+
+The probe first took a token. But any request with a token that is no operation waits for a proof from the atlas's voters, and two tests rightly refused an exception. Without a token it needs no preflight either.
+
+## Measured
+`clients/scenarios.json`, with TLS and a real proxy behind a relay, one run each on a busy machine. Seconds until the answer:
+
+| | Go | TypeScript | Python |
+|---|---|---|---|
+| 210 kB at 30 kB/s, one URL | 7.2 | 7.5 | 7.1 |
+| four URLs: put | 7.4 | 7.6 | 7.2 |
+| four URLs: get | 7.2 | 7.2 | 7.1 |
+| four URLs, and a queue of 1.5 s | 7.6 | 7.6 | 7.3 |
+| 105 kB, nine URLs, 10 s | 3.8 | 3.9 | 3.7 |
+| 105 kB, 3 kB/s to the first three | 2.5 | 3.6 | 2.5 |
+| to the first six | 5.5 | 6.7 | 5.5 |
+| ten silent proxies, 15 s | 10.0 | 10.1 | 10.1 |
+
+Probes took 5 to 14 kB of such a transfer, and up to 25 with the deep queue.
+
+## What it costs
+An operation that waits over 0.3 s, at a client that hears nothing else from its proxy, causes one probe, which may take a handshake. It costs the holder nothing.
+A client whose own link is dead now tries all its URLs, one a second, where it stopped at three for a while.
+
+A silent proxy is left after 0.5 s, where it was 1. Sooner is not safe for the cluster: a checkout from the other side of the world takes 0.25 s on a good day, and would be probed every time.
+
+## What failed
+Giving each client its own time for avoiding a proxy, from 5 to 7.5 s, so that they would not return together. A watch behind nine silent proxies was then stale for 15 s, where its test allows 13.
+Clients return with their next request anyway, which spreads them. So only watches have jitter, since they all notice a death at the same moment.
+
+## `Direct` stays
+It adds no capacity, but the first release documents it, and a Go or TypeScript program that sets it would no longer compile.
