@@ -26,6 +26,9 @@ type Options struct {
 	Blocks    int // of 1,000 numbered seats
 	Rate      int // the buyers' writes a second
 	MemoryMiB int // each proxy's budget
+	// Watch is how long the crowd then watches all blocks, if at all. WholeStates has it ask for no changes.
+	Watch       time.Duration
+	WholeStates bool
 	// ProxyCores are those of the measured proxy, and OtherCores those of the other proxies and the buyers. See dev.Pinned.
 	ProxyCores, OtherCores string
 	// Profiles, if set, is a folder for profiles of the proxy's processor time.
@@ -40,6 +43,7 @@ type Report struct {
 	Violations []string       `json:"violations"`
 	Quiet      Spell          `json:"without_crowd"`
 	Arrival    Arrival        `json:"arrival"`
+	Watching   *Watching      `json:"watching,omitempty"`
 }
 
 func (r *Report) violate(format string, args ...any) {
@@ -63,6 +67,7 @@ func Measure(ctx context.Context, o Options) (*Report, error) {
 		{"signing the shoppers' tokens", s.logIn},
 		{"buying without a crowd", s.buyAlone},
 		{"the crowd arrives", s.arrive},
+		{"the crowd watches, if it should", s.watch},
 	} {
 		fmt.Fprintln(o.Progress, step.name)
 		if err := step.do(ctx, r); err != nil {
@@ -94,7 +99,7 @@ func sleep(ctx context.Context, length time.Duration) error {
 
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "no crowd:  %v\n%v", r.Quiet, r.Arrival)
+	fmt.Fprintf(&text, "no crowd:  %v\n%v%v", r.Quiet, r.Arrival, r.Watching)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(&text, "VIOLATION: %s\n", violation)
 	}

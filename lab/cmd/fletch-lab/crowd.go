@@ -28,6 +28,8 @@ hard limit on open files (ulimit -Hn) of 2,000 more than there are shoppers.`,
 	set.IntVar(&options.Shoppers, "shoppers", 16_000, "shoppers in the crowd")
 	set.IntVar(&options.AtOnce, "at-once", 0, "how many of them connect at a time (default all)")
 	set.BoolVar(&options.Failover, "failover", false, "connect them to another proxy first, and kill that")
+	set.DurationVar(&options.Watch, "watch", 0, "then have each of them watch all blocks for so long. A proxy keeps a quarter of its connections free of streams")
+	set.BoolVar(&options.WholeStates, "whole-states", false, "have the watchers ask for no changes")
 	set.IntVar(&options.Blocks, "blocks", 200, "blocks of 1,000 numbered seats")
 	set.IntVar(&options.Rate, "rate", 1000, "the buyers' writes a second")
 	set.IntVar(&options.MemoryMiB, "memory", 12<<10, "each proxy's memory budget, in `MiB`")
