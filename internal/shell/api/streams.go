@@ -18,7 +18,8 @@ import (
 // its turns at the throttle. The core only leaves its news in the topics.
 type streams struct {
 	server *Server
-	wake   chan struct{}
+	// These wake the writer.
+	published, arrived chan struct{}
 
 	events, stales, dropped, evicted atomic.Uint64
 
@@ -58,7 +59,7 @@ func (t *topic) event() []byte {
 }
 
 func newStreams(s *Server) *streams {
-	return &streams{server: s, wake: make(chan struct{}, 1), topics: map[object.Key]*topic{}, quotas: watchQuotas{}}
+	return &streams{server: s, published: make(chan struct{}, 1), arrived: make(chan struct{}, 1), topics: map[object.Key]*topic{}, quotas: watchQuotas{}}
 }
 
 func (ss *streams) count() int {
@@ -149,7 +150,7 @@ func (ss *streams) start(s *stream) {
 		ss.writing = true
 		go (&streamWriter{streams: ss, all: map[*stream]struct{}{}}).run()
 	}
-	ss.nudge()
+	nudge(ss.arrived)
 }
 
 func (ss *streams) end(s *stream) {
@@ -171,12 +172,12 @@ func (ss *streams) publish(copies []watch.Copy) {
 			ss.changed = append(ss.changed, t)
 		}
 	}
-	ss.nudge()
+	nudge(ss.published)
 }
 
-func (ss *streams) nudge() {
+func nudge(wake chan<- struct{}) {
 	select {
-	case ss.wake <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }

@@ -47,11 +47,13 @@ func PassLength(writes, events int, load float64) time.Duration {
 type streamWriter struct {
 	*streams
 	all        map[*stream]struct{}
-	due        []*stream // for the next pass
+	due        []*stream  // for the next pass
+	newcomers  []newcomer // in the order of their turns
 	untold     []*topic
 	history    history
 	memory     watchedMemory
 	reviewedAt time.Duration
+	restedAt   time.Duration // when the next pass may begin
 	// crowded is set while the events that blocked streams have begun exceed Limits.AnswerBytes.
 	crowded bool
 	debt    time.Duration // work that the throttle has yet to be told of
@@ -77,22 +79,36 @@ func (w *streamWriter) run() {
 	timer := time.NewTimer(reviewEvery)
 	defer timer.Stop()
 	for w.stay() {
-		began := monotonic.Mono()
 		w.takeNews()
-		w.fanOut()
 		w.freeMemory()
-		if began-w.reviewedAt >= reviewEvery {
-			w.review(began)
-		}
-		sent := w.pass()
-		time.Sleep(began + PassLength(int(sent.writes), int(sent.events), w.load.read(began)) - monotonic.Mono())
-		if len(w.due)+len(w.untold) == 0 {
-			timer.Reset(w.reviewedAt + reviewEvery - monotonic.Mono())
-			select {
-			case <-w.wake:
-			case <-timer.C:
+		w.welcome()
+		if began := monotonic.Mono(); began >= w.restedAt {
+			w.fanOut()
+			if began-w.reviewedAt >= reviewEvery {
+				w.review(began)
 			}
+			sent := w.pass()
+			w.restedAt = began + PassLength(int(sent.writes), int(sent.events), w.load.read(began))
 		}
+		w.rest(timer)
+	}
+}
+
+// rest returns when there may be something to do.
+func (w *streamWriter) rest(timer *time.Timer) {
+	now, until := monotonic.Mono(), w.restedAt
+	var news <-chan struct{}
+	if until <= now && len(w.due)+len(w.untold) == 0 {
+		until, news = w.reviewedAt+reviewEvery, w.published
+	}
+	if len(w.newcomers) > 0 {
+		until = min(until, w.newcomers[0].turnAt)
+	}
+	timer.Reset(until - now)
+	select {
+	case <-news:
+	case <-w.arrived:
+	case <-timer.C:
 	}
 }
 
@@ -120,7 +136,8 @@ func (w *streamWriter) takeNews() {
 			k.topic.audience.add(s)
 			w.memory.measure(k.topic)
 		}
-		w.enqueue(s)
+		s.queued = true
+		w.newcomers = append(w.newcomers, newcomer{s, now})
 	}
 	for _, t := range changed {
 		w.memory.measure(t)
@@ -135,7 +152,7 @@ func (w *streamWriter) takeNews() {
 func (w *streamWriter) fanOut() {
 	for _, t := range w.untold {
 		t.untold = false
-		if len(w.due) == len(w.all) {
+		if len(w.due)+len(w.newcomers) == len(w.all) {
 			continue
 		}
 		for _, s := range t.audience.streams {
@@ -176,40 +193,61 @@ func (w *streamWriter) review(now time.Duration) {
 func (w *streamWriter) pass() (count tally) {
 	due := w.due
 	w.due = nil
-	wall, epoch := w.server.clock.Now(), w.server.backend.Atlas().Epoch()
-	began := monotonic.Mono()
-	now := began
+	at := w.moment()
 	for _, s := range due {
 		if w.debt >= debtLimit {
-			_ = w.server.shares.Writers.Wait(admit.Watchers, w.debt, nil)
-			w.debt = 0
+			w.pay()
 			w.takeNews() // the rest of a long pass should not get old states
-			now = monotonic.Mono()
+			w.welcome()
+			at = w.moment()
 		}
-		s.epoch = epoch
-		w.turn(s, now, wall+object.Millis((now-began).Milliseconds()), &count)
+		if more := w.turn(s, at, &count); more {
+			w.due = append(w.due, s)
+		} else {
+			s.queued = s.ended
+		}
 	}
-	w.events.Add(count.events)
-	w.stales.Add(count.stales)
+	w.count(count)
 	return count
 }
 
-func (w *streamWriter) turn(s *stream, now time.Duration, wall object.Millis, count *tally) {
+// moment is what the turns between two waits go by.
+type moment struct {
+	now   time.Duration
+	wall  object.Millis
+	epoch object.Epoch
+}
+
+func (w *streamWriter) moment() moment {
+	return moment{monotonic.Mono(), w.server.clock.Now(), w.server.backend.Atlas().Epoch()}
+}
+
+func (w *streamWriter) count(sent tally) {
+	w.events.Add(sent.events)
+	w.stales.Add(sent.stales)
+}
+
+// pay waits for the throttle, if enough work has been done.
+func (w *streamWriter) pay() {
+	if w.debt >= debtLimit {
+		_ = w.server.shares.Writers.Wait(admit.Watchers, w.debt, nil)
+		w.debt = 0
+	}
+}
+
+// turn serves a stream or drops it, and reports whether more is due to it.
+func (w *streamWriter) turn(s *stream, at moment, count *tally) (more bool) {
+	now, wall := at.now, at.wall
 	if !s.valid(wall) || !w.payForAbsentKeys(s, now) {
 		w.drop(s)
-		return
+		return false
 	}
-	more := !s.broken && w.write(s, now, count)
-	switch {
-	case s.broken && s.unjudged(now):
-		s.queued, s.wakeAt = false, now
-	case s.broken:
+	s.epoch = at.epoch
+	more = !s.broken && w.write(s, now, count)
+	if s.broken && !s.unjudged(now) { // otherwise a review brings it back
 		w.drop(s)
-	case more:
-		w.due = append(w.due, s)
-	default:
-		s.queued = false
 	}
+	return more
 }
 
 // write sends a stream what is due, and reports whether there is more.

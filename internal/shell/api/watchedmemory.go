@@ -61,4 +61,5 @@ func (w *streamWriter) freeMemory() {
 		w.drop(costs.First(&costs.All, admit.Anything))
 	}
 	w.due = slices.DeleteFunc(w.due, func(s *stream) bool { return s.ended })
+	w.newcomers = slices.DeleteFunc(w.newcomers, func(n newcomer) bool { return n.ended })
 }
