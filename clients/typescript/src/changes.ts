@@ -1,5 +1,5 @@
 /** The most keys that a proxy of the first release takes. It knows no groups, so those are only for more. */
-export const plainKeys = 64;
+const plainKeys = 64;
 
 /** Leaves unescaped what may be, since the line of a request is limited. */
 export function watchPath(keys: string[]): string {

@@ -12,10 +12,24 @@ const lateByMs = 300;
 export class Lease {
   /** The stream's age at the last heartbeat, and when that would have come if nothing had held it up. */
   #ageMs = 0;
-  #at = performance.now();
-  #ends = this.#at + firstLeaseMs;
+  #at: number;
+  #ends: number;
+  /** When the lease of the stream before ends, while some keys are still live by that one's word. */
+  #earlierEnds: number;
   /** Whether something did hold it up. */
   late = false;
+
+  /** The stream's head came at `at`. It may take over from an earlier one, with no "stale" in between. */
+  constructor(at: number, earlier?: Lease) {
+    this.#at = at;
+    this.#ends = at + firstLeaseMs;
+    this.#earlierEnds = earlier ? Math.min(earlier.#ends, earlier.#earlierEnds) : Infinity;
+  }
+
+  /** Notes that this stream has spoken of every key. */
+  coverAll(): void {
+    this.#earlierEnds = Infinity;
+  }
 
   /**
    * Takes a block of the stream, and reports whether it was a heartbeat. It allows for a proxy's clock that is
@@ -33,7 +47,7 @@ export class Lease {
   }
 
   get leftMs(): number {
-    return this.#ends - performance.now();
+    return Math.min(this.#ends, this.#earlierEnds) - performance.now();
   }
 
   get ended(): boolean {

@@ -5,6 +5,8 @@ import { Lease, silenceMs } from "./lease.js";
 import { backoff, permanent } from "./operation.js";
 import { sleep } from "./progress.js";
 import { choose, lose, type Losses, type Proxy } from "./proxies.js";
+import { sharedSource } from "./shared.js";
+import type { Open, Piece, Source } from "./source.js";
 import { lacksToken, noToken, type Tokens } from "./token.js";
 
 /** So long without a heartbeat shows that it was not at hand, so that it is not the caller who made it late. */
@@ -144,12 +146,16 @@ export class Watch<T> {
     signal?.addEventListener("abort", abort);
     if (signal?.aborted) abort();
     try {
-      const response = await timed(proxy.cluster.fetch(proxy.url + watchPath([...this.#keys.keys()]), { headers, redirect: "manual", signal: controller.signal }));
-      if (response.status !== 200 || !response.body) {
-        return { problem: parseProblem(response, await timed(response.text())) };
+      const open: Open = (keys, signal) => proxy.cluster.fetch(proxy.url + watchPath(keys), { headers, redirect: "manual", signal });
+      const source = await sharedSource(proxy.url, token, open, [...this.#keys.keys()], controller.signal);
+      const next = () => timed(source());
+      let piece = await next();
+      this.#behind = false;
+      for (let lease: Lease | undefined; piece?.type === "head"; ) {
+        lease = new Lease(piece.at, lease);
+        piece = yield* this.#read(proxy, next, lease, new States(piece.keys));
       }
-      const reader = response.body.getReader();
-      yield* this.#read(proxy, () => timed(reader.read()));
+      if (piece?.type === "refusal") return { problem: parseProblem(piece.response, await timed(piece.response.text())) };
       return { problem: { outcome: "refused", detail: "the stream has ended" } };
     } catch (cause) {
       return { problem: { outcome: "refused", detail: String(cause), cause } };
@@ -159,16 +165,16 @@ export class Watch<T> {
     }
   }
 
-  async *#read(proxy: Proxy, next: () => Promise<{ value?: Uint8Array }>): AsyncGenerator<WatchEvent<T>> {
+  /** Reads the bytes after a head, and returns the piece that follows them, unless it gives up. */
+  async *#read(proxy: Proxy, next: Source, lease: Lease, states: States): AsyncGenerator<WatchEvent<T>, Piece | undefined> {
     for (const key of this.#keys.values()) Object.assign(key, { mentioned: false, stated: false, doubted: false });
-    this.#behind = false;
-    const lease = new Lease();
-    const states = new States([...this.#keys.keys()]);
     const decoder = new TextDecoder();
     let text = "";
     this.#leaveAt = Infinity;
-    for (let chunk = yield* this.#await(next(), lease); chunk.value; chunk = yield* this.#await(next(), lease)) {
-      const blocks = (text + decoder.decode(chunk.value, { stream: true })).split("\n\n");
+    for (;;) {
+      const piece = yield* this.#await(next(), lease);
+      if (piece?.type !== "bytes") return piece;
+      const blocks = (text + decoder.decode(piece.bytes, { stream: true })).split("\n\n");
       text = blocks.pop() ?? "";
       for (const block of blocks) {
         proxy.cluster.hearStream(block);
@@ -185,7 +191,7 @@ export class Watch<T> {
         this.#leaveAt = performance.now() + this.#patienceMs * (1 + Math.random() / 2);
       } else if (performance.now() > this.#leaveAt) {
         this.#patienceMs = Math.min(2 * this.#patienceMs, longestPatienceMs);
-        return;
+        return undefined;
       }
     }
   }
@@ -210,6 +216,7 @@ export class Watch<T> {
     const key = this.#keys.get(state.key);
     if (!key) return;
     if (lease.ended) yield* this.#setBehind(true);
+    if (!key.mentioned && [...this.#keys.values()].every((k) => k.mentioned || k === key)) lease.coverAll();
     key.mentioned = true;
     if (type === "object" && !key.stated) {
       // A new stream would begin with the same keys again, and might never get to the last.

@@ -1,0 +1,259 @@
+import { watchPath } from "./changes.js";
+import { silenceMs } from "./lease.js";
+import { hasLocks, heldUnder, hold, patiently } from "./locks.js";
+import { ownSource, type Open, type Piece, type Source } from "./source.js";
+
+/** So many watches get a stream each, since a newcomer makes those that share with it begin anew. */
+const unshared = 2;
+/** What one stream may have. The path must pass balancers. */
+const mostKeys = 512;
+const longestPath = 7_500;
+/** How long a tab is waited for that may be frozen. */
+const frozenMs = 500;
+/** A stream has a heartbeat every second, so a carrier that passes nothing on for this long is replaced. */
+const carrierSilenceMs = 1_500;
+/** A watch whose caller leaves this much unread starts a new stream. */
+const mostUnreadBytes = 16 << 20;
+
+/** Returns a source that shares its connection with the same user's other watches at a proxy, in all tabs, as far as the browser allows. */
+export async function sharedSource(url: string, token: string, open: Open, keys: string[], signal: AbortSignal): Promise<Source> {
+  if (!hasLocks) return ownSource(open, keys, signal);
+  try {
+    const prefix = `fletch-watch-1 ${url} ${await bearer(token)}`;
+    return await patiently(`${prefix} choosing`, frozenMs, async () => new Member(await chooseGroup(prefix, keys), open, keys, signal).join());
+  } catch {
+    return ownSource(open, keys, signal); // a sandboxed frame may not use locks
+  }
+}
+
+/** Names the bearer of a token, and does not give the token away. Each of a user's tabs may have another JWT. */
+async function bearer(token: string): Promise<string> {
+  const [, claims] = token.split(".");
+  const { iss, sub } = (claims ? JSON.parse(atob(claims.replaceAll("-", "+").replaceAll("_", "/"))) : {}) as { iss?: string; sub?: string };
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(sub ? JSON.stringify([iss, sub]) : token));
+  return btoa(String.fromCharCode(...new Uint8Array(digest)));
+}
+
+async function chooseGroup(prefix: string, keys: string[]): Promise<string> {
+  for (let n = 0; n < unshared; n++) {
+    if ((await ticketsOf(`${prefix} ${n}`)).length === 0) return `${prefix} ${n}`;
+  }
+  for (let n = 0; ; n++) {
+    const theirs = keysOf(await ticketsOf(`${prefix} ${n}`));
+    const all = keysOf([{ keys: theirs }, { keys }]);
+    if (theirs.length === 0 || all.length === theirs.length || (all.length <= mostKeys && watchPath(all).length <= longestPath)) return `${prefix} ${n}`;
+  }
+}
+
+/** A member's request for the next stream. It is the name of a lock, so that it goes with its tab. */
+interface Ticket {
+  id: string;
+  keys: string[];
+}
+
+async function ticketsOf(group: string): Promise<Ticket[]> {
+  return (await heldUnder(`${group} ticket `)).map((text) => JSON.parse(text) as Ticket);
+}
+
+function keysOf(tickets: { keys: string[] }[]): string[] {
+  return [...new Set(tickets.flatMap((ticket) => ticket.keys))];
+}
+
+/** A stream has the ID of its carrier's ticket. */
+type Message =
+  | { type: "regroup" }
+  | { type: "head"; stream: string; tickets: string[]; keys: string[]; sentAt: number }
+  | { type: "bytes"; stream: string; bytes: Uint8Array };
+
+/**
+ * One watch in a group that shares a stream. A browser has six connections to a host for all its tabs, and
+ * if streams took them all, nobody could buy.
+ *
+ * One member, the carrier, opens a stream of all their keys, and passes its bytes on as they are. So each
+ * member counts its leases on its own clock, and a carrier that is frozen cannot keep an old state live.
+ *
+ * A member takes a new ticket whenever it has stopped reading a stream, and reads only one whose carrier saw
+ * that ticket before it asked the proxy. So the stream began after all that the member has seen, and its
+ * first states are as new as those of a stream of its own would be.
+ *
+ * The rest decides only how soon there is a stream. A member that has none, or a silent one, steals the carrier's
+ * lock, tells the others to regroup, and waits a moment for them to stop reading. They queue for that lock, so
+ * one takes over when the carrier's tab is closed.
+ */
+class Member {
+  readonly #group: string;
+  readonly #open: Open;
+  readonly #keys: string[];
+  readonly #signal: AbortSignal;
+  readonly #channel: InstanceType<typeof BroadcastChannel>;
+  readonly #inbox = new Inbox();
+  /** Aborts when it has left the group. */
+  readonly #membership = new AbortController();
+  /** Aborts when it stops reading a stream, or waiting for one. */
+  #round = new AbortController();
+  #ticket = { id: "", used: true, lock: new AbortController(), held: Promise.resolve() };
+  #role: "waiting" | "carrying" | { following: string } = "waiting";
+  #silence: ReturnType<typeof setTimeout> | undefined;
+  /** What it reads once it has left, if anything. */
+  #own: Source | undefined;
+
+  constructor(group: string, open: Open, keys: string[], signal: AbortSignal) {
+    signal.throwIfAborted();
+    this.#group = group;
+    this.#open = open;
+    this.#keys = keys;
+    this.#signal = signal;
+    this.#channel = new BroadcastChannel(group);
+    this.#channel.addEventListener("message", (event) => this.#hear((event as unknown as { data: Message }).data));
+    signal.addEventListener("abort", () => this.#leave());
+  }
+
+  /** Returns once the others can see its keys. */
+  async join(): Promise<Source> {
+    this.#begin("carrying");
+    await this.#ticket.held;
+    return async () => (await this.#inbox.take()) ?? this.#own?.();
+  }
+
+  #leave(): void {
+    for (const part of [this.#membership, this.#round, this.#ticket.lock]) part.abort();
+    clearTimeout(this.#silence);
+    this.#channel.close();
+    this.#inbox.end();
+  }
+
+  /** Stops reading, and takes part in the next stream. */
+  #begin(role: "waiting" | "carrying"): void {
+    if (this.#membership.signal.aborted) return;
+    this.#renewTicket();
+    this.#round.abort();
+    const { signal } = (this.#round = new AbortController());
+    this.#role = role;
+    this.#expectWordIn(silenceMs);
+    this.#carry(signal, role === "carrying").catch(() => {}).finally(() => signal.aborted || this.#leave());
+  }
+
+  #renewTicket(): void {
+    const old = this.#ticket;
+    if (!old.used) return;
+    const id = crypto.randomUUID();
+    const lock = new AbortController();
+    this.#ticket = { id, used: false, lock, held: hold(`${this.#group} ticket ${JSON.stringify({ id, keys: this.#keys })}`, lock.signal) };
+    old.lock.abort();
+  }
+
+  #expectWordIn(ms: number): void {
+    clearTimeout(this.#silence);
+    this.#silence = setTimeout(() => this.#role === "carrying" || this.#begin("carrying"), ms);
+  }
+
+  #hear(message: Message): void {
+    const role = this.#role;
+    if (role === "carrying") return; // if another is, the loss of the lock will tell
+    if (message.type === "regroup") {
+      this.#begin("waiting");
+    } else if (message.type === "bytes") {
+      if (role === "waiting" || role.following !== message.stream) return;
+      this.#expectWordIn(carrierSilenceMs);
+      this.#deliver(message);
+    } else if (role === "waiting" && message.tickets.includes(this.#ticket.id)) {
+      this.#role = { following: message.stream };
+      this.#expectWordIn(carrierSilenceMs);
+      this.#read(message.keys, performance.now() - Math.abs(Date.now() - message.sentAt));
+    } else {
+      this.#begin("carrying");
+    }
+  }
+
+  #read(keys: string[], at: number): void {
+    this.#ticket.used = true;
+    hold(`${this.#group} reading`, this.#ticket.lock.signal, { mode: "shared" }).catch(() => {});
+    this.#deliver({ type: "head", keys, at });
+  }
+
+  #deliver(piece: Piece): void {
+    if (!this.#inbox.put(piece)) this.#leave();
+  }
+
+  /** Waits to be the carrier, and then carries one stream to its end. */
+  async #carry(round: AbortSignal, steal: boolean): Promise<void> {
+    await this.#ticket.held;
+    round.throwIfAborted();
+    await hold(`${this.#group} carrier`, round, { steal }, () => this.#begin("waiting"));
+    round.throwIfAborted();
+    this.#role = "carrying";
+    this.#renewTicket();
+    await this.#ticket.held;
+    this.#post({ type: "regroup" });
+    const tickets = await patiently(`${this.#group} reading`, frozenMs, () => ticketsOf(this.#group));
+    const source = ownSource(this.#open, keysOf([{ keys: this.#keys }, ...tickets]), round);
+    const head = await source();
+    round.throwIfAborted();
+    if (head?.type !== "head") return this.#refused(head, tickets.length > 1);
+    const stream = this.#ticket.id;
+    this.#post({ type: "head", stream, tickets: tickets.map((ticket) => ticket.id), keys: head.keys, sentAt: Date.now() });
+    this.#read(head.keys, head.at);
+    for (let piece = await source(); piece?.type === "bytes" && !round.aborted; piece = await source()) {
+      if (tickets.length > 1) this.#post({ ...piece, stream });
+      this.#deliver(piece);
+      if (tickets.length === 1) await this.#inbox.wanted(); // so that the proxy skips states for a slow caller
+    }
+  }
+
+  /** Another member's keys may be the reason, so it then asks for its own alone. */
+  async #refused(refusal: Piece | undefined, withOthers: boolean): Promise<void> {
+    if (withOthers) {
+      this.#own = ownSource(this.#open, this.#keys, this.#signal);
+    } else if (refusal?.type === "refusal") {
+      const { response } = refusal;
+      this.#deliver({ type: "refusal", response: new Response(await response.text(), response) }); // leaving cuts the body off
+    }
+  }
+
+  #post(message: Message): void {
+    this.#channel.postMessage(message);
+  }
+}
+
+/** The pieces that a watch has yet to take. */
+class Inbox {
+  readonly #pieces: Piece[] = [];
+  #bytes = 0;
+  #ended = false;
+  /** Each is set while somebody waits for it. */
+  #filled: (() => void) | undefined;
+  #wanted: (() => void) | undefined;
+
+  /** Reports whether there is room for more. */
+  put(piece: Piece): boolean {
+    this.#pieces.push(piece);
+    this.#bytes += piece.type === "bytes" ? piece.bytes.length : 0;
+    this.#wake();
+    return this.#bytes < mostUnreadBytes;
+  }
+
+  end(): void {
+    this.#ended = true;
+    this.#wake();
+  }
+
+  #wake(): void {
+    this.#filled?.();
+    this.#filled = undefined;
+  }
+
+  async take(): Promise<Piece | undefined> {
+    if (this.#pieces.length === 0 && !this.#ended) {
+      this.#wanted?.();
+      await new Promise<void>((resolve) => (this.#filled = resolve));
+    }
+    const piece = this.#pieces.shift();
+    this.#bytes -= piece?.type === "bytes" ? piece.bytes.length : 0;
+    return piece;
+  }
+
+  /** Returns once the watch waits for more. */
+  async wanted(): Promise<void> {
+    if (!this.#filled) await new Promise<void>((resolve) => (this.#wanted = resolve));
+  }
+}
