@@ -198,6 +198,9 @@ type Watch struct {
 	LagP99Ms  Figure `json:"lag_p99_ms"`
 	LagP999Ms Figure `json:"lag_p999_ms"`
 	LagMaxMs  Figure `json:"lag_max_ms"`
+	// These are how long visitors waited for a state of each key, if any came.
+	FirstStatesP50Ms Figure `json:"first_states_p50_ms,omitempty"`
+	FirstStatesP99Ms Figure `json:"first_states_p99_ms,omitempty"`
 	// Missed counts the watchers that lacked the phase's last version of a key at their end.
 	Missed int `json:"missed"`
 	// Stales counts the times that a key went stale, for the watchers whose last phase this is.

@@ -29,7 +29,9 @@ const (
 	// Around the loop, on the same processor until that is full.
 	wakeCost        = 20 * us
 	packetInCost    = 15 * us
-	eventCost       = 16 * us // to write to a watcher
+	eventCost       = 16 * us               // to write to a watcher
+	watchedKeyCost  = 25 * time.Nanosecond  // to look at one of her keys, and copy its change
+	watchKeyCost    = 500 * time.Nanosecond // to begin watching one
 	httpCost        = 55 * us
 	tokenCost       = 1500 * time.Nanosecond // to know a user's token again, and apply the rules
 	signatureCost   = 105 * us               // to check one of ES256; both are from journal/callers.md

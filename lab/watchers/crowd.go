@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"iter"
 	"net"
 	"net/http"
 	"slices"
@@ -131,7 +132,7 @@ func (c *Crowd) proxiesOf(region, proxy int) (urls []string) {
 func (c *Crowd) Gather(ctx context.Context) error {
 	for i := range c.Watchers {
 		if c.Watchers[i].First == 0 {
-			if !c.awaitLive(ctx, connecting*trailsPerWatcher) {
+			if !c.awaitLive(ctx, connecting*len(c.Watchers[i].Keys)) {
 				break
 			}
 			c.add(i, 0)
@@ -159,6 +160,9 @@ func (c *Crowd) Play(start time.Duration) {
 		w := &c.Watchers[i]
 		if w.First > 0 {
 			c.add(i, start+Arrives(&c.Layout.Workload, w, i, len(c.Watchers))-c.Now())
+		}
+		if w.VisitEvery > 0 {
+			c.watching.Go(func() { c.sendVisitors(w, c.exits[i].token, start) })
 		}
 		if w.Last < len(c.Layout.Phases)-1 {
 			c.exits[i].endAt(time.Now().Add(start + c.Layout.Start(w.Last+1) - c.Now()))
@@ -189,7 +193,7 @@ func (c *Crowd) Close() {
 func (c *Crowd) add(i int, after time.Duration) {
 	ctx := c.exits[i].attach(c.ctx)
 	if after <= 0 {
-		c.waiting.Add(int64(trailsPerWatcher)) // at once, so that Gather waits for it
+		c.waiting.Add(int64(len(c.Watchers[i].Keys))) // at once, so that Gather waits for it
 	}
 	c.watching.Go(func() {
 		if after > 0 {
@@ -197,22 +201,34 @@ func (c *Crowd) add(i int, after time.Duration) {
 			case <-time.After(after):
 			case <-ctx.Done():
 			}
-			c.waiting.Add(int64(trailsPerWatcher))
+			c.waiting.Add(int64(len(c.Watchers[i].Keys)))
 		}
 		c.watch(ctx, &c.Watchers[i])
 	})
 }
 
+func (c *Crowd) events(ctx context.Context, w *workload.Watcher) iter.Seq2[client.Event, error] {
+	names := make([]string, len(w.Keys))
+	for i, key := range w.Keys {
+		names[i] = string(key)
+	}
+	return c.clients[[2]int{w.Region, w.Proxy}].Watch(ctx, names...)
+}
+
 func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 	trails := NewTrails(w, c.Now())
 	exit := ctx.Value(exitKey{}).(*exit)
-	var lapsedOn [len(trails)]int32
-	for e, err := range c.clients[[2]int{w.Region, w.Proxy}].Watch(ctx, string(w.Keys[0]), string(w.Keys[1])) {
+	lapsedOn := make([]int32, len(trails))
+	places := make(map[string]int, len(trails))
+	for i, key := range w.Keys {
+		places[string(key)] = i
+	}
+	for e, err := range c.events(ctx, w) {
 		if err != nil {
 			c.Recorder.Violate("a watch was refused: %v", err)
 			break
 		}
-		i := slices.Index(w.Keys[:], object.Key(e.Key))
+		i := places[e.Key]
 		t := trails[i]
 		wasLive := t.Live()
 		if e.Kind == client.Changed {
@@ -236,5 +252,5 @@ func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 			t.SetStale(false)
 		}
 	}
-	c.Recorder.Left(trails[:]...)
+	c.Recorder.Left(trails...)
 }

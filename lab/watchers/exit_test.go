@@ -204,7 +204,7 @@ func gatherOne(t *testing.T, url string) *Crowd {
 	t.Helper()
 	origin := time.Now()
 	layout := &workload.Layout{Workload: workload.Workload{Phases: []workload.Phase{{Seconds: 1}}}}
-	all := []workload.Watcher{{Keys: [2]object.Key{"block", "prices"}}}
+	all := []workload.Watcher{{Keys: []object.Key{"block", "prices"}}}
 	crowd, err := NewCrowd(Config{
 		Layout: layout, Watchers: all, Recorder: NewRecorder(all, func(history.Record) {}), Directory: [][]string{{url}}, Token: "t",
 		Now: func() time.Duration { return time.Since(origin) },

@@ -24,9 +24,11 @@ import (
 type Trail struct {
 	Key         object.Key
 	First, Last int // its watcher's phases
-	Stales      int
-	Stale       bool   // at present
-	Left        string // why, if its watcher is a real one
+	// Watchers is set in a watcher's first trail, which her others follow. It is over 1 if she stands for several.
+	Watchers int
+	Stales   int
+	Stale    bool   // at present
+	Left     string // why, if its watcher is a real one
 	// Steps has the growth of the version, and the microseconds that passed, for each state.
 	Steps []byte
 
@@ -36,10 +38,12 @@ type Trail struct {
 }
 
 // NewTrails returns the trails of a watcher who begins now.
-func NewTrails(w *workload.Watcher, now time.Duration) (trails [trailsPerWatcher]*Trail) {
+func NewTrails(w *workload.Watcher, now time.Duration) []*Trail {
+	trails := make([]*Trail, len(w.Keys))
 	for i, key := range w.Keys {
 		trails[i] = &Trail{Key: key, First: w.First, Last: w.Last, began: now}
 	}
+	trails[0].Watchers = 1
 	return trails
 }
 
@@ -82,6 +86,7 @@ type Write struct {
 type Notes struct {
 	Writes []Write
 	Trails []*Trail
+	Visits []Visit
 	// Violations has the first few.
 	Violations []string
 }
@@ -188,7 +193,7 @@ func (r *Recorder) Notes() Notes {
 // Page returns a part of the notes that is small enough to send. It is empty after the last.
 func (n Notes) Page(page int) Notes {
 	const writes, trails = 32_768, 512
-	part := Notes{Writes: pageOf(n.Writes, page, writes), Trails: pageOf(n.Trails, page, trails)}
+	part := Notes{Writes: pageOf(n.Writes, page, writes), Trails: pageOf(n.Trails, page, trails), Visits: pageOf(n.Visits, page, writes)}
 	if page == 0 {
 		part.Violations = n.Violations
 	}
@@ -203,6 +208,7 @@ func pageOf[T any](all []T, page, size int) []T {
 func (n *Notes) Add(page Notes) (more bool) {
 	n.Writes = append(n.Writes, page.Writes...)
 	n.Trails = append(n.Trails, page.Trails...)
+	n.Visits = append(n.Visits, page.Visits...)
 	n.Violations = append(n.Violations, page.Violations...)
-	return len(page.Writes)+len(page.Trails) > 0
+	return len(page.Writes)+len(page.Trails)+len(page.Visits) > 0
 }

@@ -45,6 +45,11 @@ func Tally(w *workload.Workload, parts []Part, phases []report.Phase) (violation
 		})
 	}
 	all.Wait()
+	for _, part := range parts {
+		for _, v := range part.Visits {
+			workers[0].phases[phaseAt(w, v.Came-part.Start)].visits.add(v.Wait)
+		}
+	}
 	for i := range phases {
 		var sum tally
 		for n := range workers {
@@ -63,17 +68,21 @@ func writesOf(w *workload.Workload, parts []Part) map[object.Key][]write {
 	writes := map[object.Key][]write{}
 	for _, part := range parts {
 		for _, answer := range part.Writes {
-			at, phase := answer.Answered-part.Start, 0
-			for phase+1 < len(w.Phases) && at >= w.Start(phase+1) {
-				phase++
-			}
-			writes[answer.Key] = append(writes[answer.Key], write{answer.Version, at, phase})
+			at := answer.Answered - part.Start
+			writes[answer.Key] = append(writes[answer.Key], write{answer.Version, at, phaseAt(w, at)})
 		}
 	}
 	for _, list := range writes {
 		slices.SortFunc(list, func(a, b write) int { return cmp.Compare(a.version, b.version) })
 	}
 	return writes
+}
+
+func phaseAt(w *workload.Workload, at time.Duration) (phase int) {
+	for phase+1 < len(w.Phases) && at >= w.Start(phase+1) {
+		phase++
+	}
+	return phase
 }
 
 // lacks reports whether a trail ends before the last write that was answered in some phases.
@@ -90,19 +99,19 @@ func (t *Trail) lacks(writes []write, first, last int) bool {
 	return reached == 0
 }
 
-// trailsPerWatcher follow each other in the notes.
-const trailsPerWatcher = len(workload.Watcher{}.Keys)
-
 // countMissed counts a phase's watchers, and those that never got one of its writes.
 func countMissed(parts []Part, writes map[object.Key][]write, phase int) (watchers, missed int) {
 	for _, part := range parts {
-		for trails := range slices.Chunk(part.Trails, trailsPerWatcher) {
-			if trails[0].First > phase || trails[0].Last < phase {
+		uncounted := 0 // of the watcher whose trails these are
+		for _, t := range part.Trails {
+			if t.First > phase || t.Last < phase {
 				continue
 			}
-			watchers++
-			if slices.ContainsFunc(trails, func(t *Trail) bool { return t.lacks(writes[t.Key], phase, phase) }) {
-				missed++
+			watchers += t.Watchers
+			uncounted = cmp.Or(t.Watchers, uncounted)
+			if uncounted > 0 && t.lacks(writes[t.Key], phase, phase) {
+				missed += uncounted
+				uncounted = 0
 			}
 		}
 	}
@@ -129,18 +138,18 @@ func misled(parts []Part, writes map[object.Key][]write) (violations []string) {
 type counter struct{ phases []tally }
 
 func (c *counter) add(t *Trail, start time.Duration, writes []write) {
-	sample := func(w write, bucket int) {
+	sample := func(w write, lag time.Duration) {
 		if t.First <= w.phase && w.phase <= t.Last {
-			c.phases[w.phase].lags[bucket]++
+			c.phases[w.phase].lags.add(lag)
 		}
 	}
 	for version, at := range t.states() {
 		for ; len(writes) > 0 && writes[0].version <= version; writes = writes[1:] {
-			sample(writes[0], int(min(max(at-start-writes[0].answered+time.Millisecond-1, 0)/time.Millisecond, endless)))
+			sample(writes[0], at-start-writes[0].answered)
 		}
 	}
 	for _, w := range writes {
-		sample(w, endless)
+		sample(w, endless*time.Millisecond)
 	}
 	c.phases[t.Last].stales += t.Stales
 }
@@ -148,14 +157,22 @@ func (c *counter) add(t *Trail, start time.Duration, writes []write) {
 // endless is the bucket of the lags of over a minute.
 const endless = 60_001
 
+// waits counts some by their milliseconds, rounded up.
+type waits [endless + 1]int64
+
+func (w *waits) add(wait time.Duration) {
+	w[min(max(wait+time.Millisecond-1, 0)/time.Millisecond, endless)]++
+}
+
 type tally struct {
-	lags   [endless + 1]int64 // by milliseconds, rounded up
-	stales int
+	lags, visits waits
+	stales       int
 }
 
 func (t *tally) merge(other *tally) {
-	for ms, count := range &other.lags {
-		t.lags[ms] += count
+	for ms := range other.lags {
+		t.lags[ms] += other.lags[ms]
+		t.visits[ms] += other.visits[ms]
 	}
 	t.stales += other.stales
 }
@@ -166,17 +183,18 @@ func (t *tally) report(watchers, missed int) *report.Watch {
 	}
 	return &report.Watch{
 		Watchers: watchers, Missed: missed, Stales: t.stales,
-		LagP50Ms: t.quantile(0.5), LagP99Ms: t.quantile(0.99), LagP999Ms: t.quantile(0.999), LagMaxMs: t.quantile(1),
+		LagP50Ms: t.lags.quantile(0.5), LagP99Ms: t.lags.quantile(0.99), LagP999Ms: t.lags.quantile(0.999), LagMaxMs: t.lags.quantile(1),
+		FirstStatesP50Ms: t.visits.quantile(0.5), FirstStatesP99Ms: t.visits.quantile(0.99),
 	}
 }
 
-func (t *tally) quantile(q float64) report.Figure {
+func (w *waits) quantile(q float64) report.Figure {
 	var total int64
-	for _, count := range &t.lags {
+	for _, count := range w {
 		total += count
 	}
 	rank := int64(math.Ceil(q * float64(total)))
-	for ms, count := range t.lags[:endless] {
+	for ms, count := range w[:endless] {
 		rank -= count
 		if rank <= 0 {
 			return report.Figure(ms)

@@ -17,13 +17,13 @@ const ms = time.Millisecond
 // scene is two watchers of one block in two phases of a second, on a clock at which the play begins after a minute.
 type scene struct {
 	*Recorder
-	trails [2][trailsPerWatcher]*Trail
+	trails [2][]*Trail
 	reads  []history.Record
 }
 
 func newScene() *scene {
 	s := &scene{}
-	w := workload.Watcher{Keys: [2]object.Key{"block", "prices"}, Last: 1}
+	w := workload.Watcher{Keys: []object.Key{"block", "prices"}, Last: 1}
 	s.Recorder = NewRecorder([]workload.Watcher{w}, func(r history.Record) { s.reads = append(s.reads, r) })
 	for i := range s.trails {
 		s.trails[i] = NewTrails(&w, 0)
@@ -44,7 +44,7 @@ func (s *scene) write(version object.Version, at time.Duration) {
 
 func (s *scene) tally() (first, second report.Watch, violations string) {
 	for _, trails := range s.trails {
-		s.Left(trails[:]...)
+		s.Left(trails...)
 	}
 	part := Part{Start: time.Minute}
 	for page := 0; part.Add(s.Notes().Page(page)); {

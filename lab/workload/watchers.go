@@ -3,16 +3,31 @@ package workload
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// Watcher is a shopper who keeps a stream open on one block of a sale, and on its price book.
+// Watcher is a shopper who keeps a stream open on one block of a sale or all, and on its price book.
 type Watcher struct {
 	Region, Proxy int
-	Keys          [2]object.Key
+	Keys          []object.Key // which she may share with others
+	// VisitEvery is the mean time between the visitors that come to her proxy for her keys, or 0 if none do.
+	VisitEvery time.Duration
 	// It watches in the phases from First up to Last, which count from 0.
 	First, Last int
+}
+
+// WatcherKind is the same for watchers who have the same keys at the same proxy.
+type WatcherKind struct {
+	region, proxy, keys int
+	block               object.Key
+	visitEvery          time.Duration
+}
+
+// Kind leaves out her phases.
+func (w *Watcher) Kind() WatcherKind {
+	return WatcherKind{w.Region, w.Proxy, len(w.Keys), w.Keys[0], w.VisitEvery}
 }
 
 // WithWatchers returns a copy of the workload in which each phase's first sale has so many watchers.
@@ -36,20 +51,21 @@ func (w *Workload) WithWatchers(count int) (*Workload, error) {
 // Watchers lists those of all shares. Each proxy's are dealt over the sale's blocks. One that
 // the next phase would have too keeps its stream.
 func (l *Layout) Watchers() (all []Watcher) {
-	var open map[Watcher][]int // positions in all, by proxy and keys
+	var open map[WatcherKind][]int // positions in all
 	for phase, p := range l.Phases {
-		next := map[Watcher][]int{}
+		next := map[WatcherKind][]int{}
 		for _, sale := range p.Sales {
 			for _, w := range l.watchersOf(sale) {
 				at := len(all)
-				if kept := open[w]; len(kept) > 0 {
+				if kept := open[w.Kind()]; len(kept) > 0 {
 					at = kept[0]
-					open[w] = kept[1:]
+					open[w.Kind()] = kept[1:]
 				} else {
-					all = append(all, Watcher{w.Region, w.Proxy, w.Keys, phase, phase})
+					w.First = phase
+					all = append(all, w)
 				}
 				all[at].Last = phase
-				next[w] = append(next[w], at)
+				next[w.Kind()] = append(next[w.Kind()], at)
 			}
 		}
 		open = next
@@ -80,10 +96,25 @@ func (l *Layout) DealWatchers(n int) []Share {
 func (l *Layout) watchersOf(sale Sale) (watchers []Watcher) {
 	outlets, event := l.outlets(sale), sale.Event%l.Events
 	blocks := min(max(sale.Blocks, 1), l.BlocksPerEvent)
+	choices := [][]object.Key{nil}
+	for block := range blocks {
+		if block > 0 && !sale.WatchAll {
+			choices = append(choices, nil)
+		}
+		last := &choices[len(choices)-1]
+		*last = append(*last, object.Key(l.blockKey(event, block)))
+	}
+	for i := range choices {
+		choices[i] = append(choices[i], object.Key(l.pricesKey(event)))
+	}
+	var visitEvery time.Duration
+	if sale.Visitors > 0 {
+		visitEvery = time.Duration(float64(sale.Watchers) / sale.Visitors * float64(time.Second))
+	}
 	for i := range sale.Watchers {
 		outlet, turn := i%len(outlets), i/len(outlets)
-		keys := [2]object.Key{object.Key(l.blockKey(event, (outlet+turn)%blocks)), object.Key(l.pricesKey(event))}
-		watchers = append(watchers, Watcher{Region: outlets[outlet].region, Proxy: outlets[outlet].proxy, Keys: keys})
+		keys := choices[(outlet+turn)%len(choices)]
+		watchers = append(watchers, Watcher{Region: outlets[outlet].region, Proxy: outlets[outlet].proxy, Keys: keys, VisitEvery: visitEvery})
 	}
 	return watchers
 }

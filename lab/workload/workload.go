@@ -56,6 +56,10 @@ type Sale struct {
 	Proxies int      `json:"proxies"`
 	// Watchers is how many streams are dealt over its proxies.
 	Watchers int `json:"watchers,omitempty"`
+	// WatchAll has each of them watch all its blocks, and not one.
+	WatchAll bool `json:"watch_all,omitempty"`
+	// Visitors is how many more come each second, and leave once they have their first states.
+	Visitors float64 `json:"visitors,omitempty"`
 }
 
 // Mix has the weight of each kind of operation.
@@ -115,7 +119,7 @@ func (p *Phase) check() error {
 		return errors.New("mix needs a weight above 0, and none below")
 	}
 	for i, s := range p.Sales {
-		if s.Rate < 0 || s.Event < 0 || s.Blocks < 0 || s.Proxies < 0 || s.Watchers < 0 || !p.mixOf(s).usable() {
+		if s.Rate < 0 || s.Event < 0 || s.Blocks < 0 || s.Proxies < 0 || s.Watchers < 0 || s.Visitors < 0 || !p.mixOf(s).usable() {
 			return fmt.Errorf("sale %d needs a mix, and no negative numbers", i+1)
 		}
 	}
