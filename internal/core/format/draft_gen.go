@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "2e18da6cd2aa3ffe"
+const goldenDigest = "4a1f00da6ecb18fb"

@@ -127,6 +127,11 @@ func (g *gate) passState(m *wire.WatchAnswer, take func(*wire.WatchAnswer)) {
 	}
 }
 
+// Believes implements watch.Gate. With passesOn, it judges another proxy's read as passState does this one's.
+func (g *gate) Believes(shelf object.ShelfID, permitted object.Millis) bool {
+	return !g.env.View.IsLost(shelf) && g.covers(g.clocks.latest(), permitted)
+}
+
 // survived tells whether a shelf is proved not to have been recovered by some time.
 func (g *gate) survived(shelf object.ShelfID, at time.Duration, done func(proved bool)) {
 	if !g.env.View.GuardsFreezes() {

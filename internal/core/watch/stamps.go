@@ -3,6 +3,8 @@ package watch
 import (
 	"slices"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
 )
 
 // stampLife is far beyond the age at which a stamp could keep a watcher from going stale.
@@ -22,7 +24,20 @@ func (s stamps) open(stamp uint64, now time.Duration) (at time.Duration, ours bo
 
 // proof dates a copy: no later state was acknowledged until some time after this proxy sent something.
 // The spans in after lie one behind the other, so a clock that stood still can only have made it too short.
-type proof struct{ sentAt, after time.Duration }
+//
+// It rests on a read that was caused by what this proxy sent: its own read, or a Subscribe that led to the next
+// proxy's, and so on to the root's read. Whatever the clocks did, that read has every write from before sentAt.
+type proof struct {
+	sentAt, after time.Duration
+	// shelf answered that read, under a permit that ends at permitted. They are 0 if a proxy on the way has left them out.
+	shelf     object.ShelfID
+	permitted object.Millis
+}
+
+// betters reports whether a proof serves anybody better than another: new watchers go by sentAt, and the rest by the span too.
+func (p proof) betters(other proof) bool {
+	return p.sentAt > other.sentAt || p.sentAt+p.after > other.sentAt+other.after
+}
 
 func (p proof) asOf(now time.Duration) time.Duration { return min(p.sentAt+atLeast(p.after), now) }
 
@@ -46,7 +61,7 @@ type heardStamps []heardStamp
 
 // add keeps few enough of them. An earlier stamp does as well as the one that is left out.
 func (h *heardStamps) add(stamp uint64, now time.Duration) {
-	if n := len(*h); n == 0 || now-(*h)[n-1].at >= stateGap {
+	if n := len(*h); n == 0 || now-(*h)[n-1].at >= stateGap/2 {
 		*h = append(slices.DeleteFunc(*h, func(s heardStamp) bool { return now-s.at > stampLife }), heardStamp{stamp, now})
 	}
 }

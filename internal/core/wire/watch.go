@@ -46,6 +46,9 @@ type Published struct {
 	After time.Duration
 	// Undated is set in place of those two if the sender has no stamp that is old enough.
 	Undated bool
+	// Shelf answered the read that dates the state, under a permit that ends at Permitted. That read was sent after the Subscribe had come.
+	Shelf     object.ShelfID `since:"2"`
+	Permitted object.Millis  `since:"2"`
 }
 
 // State is a committed state of a key.

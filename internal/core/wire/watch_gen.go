@@ -69,64 +69,6 @@ func (z *Interest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Published) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.State.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "State")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Stamp)
-	o = msgp.AppendDuration(o, z.After)
-	o = msgp.AppendBool(o, z.Undated)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Published) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.State.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "State")
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
-		return
-	}
-	z.After, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	z.Undated, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Undated")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Published) Msgsize() (s int) {
-	s = 1 + z.State.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -369,6 +311,64 @@ func (z *firstPublish) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *firstPublished) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Stamp)
+	o = msgp.AppendDuration(o, z.After)
+	o = msgp.AppendBool(o, z.Undated)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstPublished) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.State.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.After, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Undated")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstPublished) Msgsize() (s int) {
+	s = 1 + z.State.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *firstWatchAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -505,6 +505,84 @@ func (z *since2Publish) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *since2Published) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Stamp)
+	o = msgp.AppendDuration(o, z.After)
+	o = msgp.AppendBool(o, z.Undated)
+	o, err = z.Shelf.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	o, err = z.Permitted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Permitted")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since2Published) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	bts, err = z.State.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.After, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.Undated, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Undated")
+		return
+	}
+	bts, err = z.Shelf.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shelf")
+		return
+	}
+	bts, err = z.Permitted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Permitted")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since2Published) Msgsize() (s int) {
+	s = 1 + z.State.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + z.Shelf.Msgsize() + z.Permitted.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *since2WatchAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -608,6 +686,34 @@ func (z *Publish) UnmarshalMsg(b []byte) ([]byte, error) {
 
 // Msgsize returns an upper bound on the encoded size.
 func (z *Publish) Msgsize() int { return (*since2Publish)(z).Msgsize() }
+
+// The shapes of Published.
+type (
+	firstPublished  Published
+	since2Published Published
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Published) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Shelf == (Published{}).Shelf && z.Permitted == (Published{}).Permitted {
+		return (*firstPublished)(z).MarshalMsg(b)
+	}
+	return (*since2Published)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Published) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 4 {
+		z.Shelf = (Published{}).Shelf
+		z.Permitted = (Published{}).Permitted
+		return (*firstPublished)(z).UnmarshalMsg(b)
+	}
+	return (*since2Published)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Published) Msgsize() int { return (*since2Published)(z).Msgsize() }
 
 // The shapes of WatchAnswer.
 type (

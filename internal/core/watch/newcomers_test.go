@@ -1,0 +1,67 @@
+package watch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+func TestWatchersWhoKeepComingShareTheRootsReads(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		watchEverywhere(s, key)
+		s.Advance(3 * time.Second)
+		reads := story.Watch(s, farRead)
+		var streams []*sim.Stream
+		for i := range 100 {
+			s.MustPut("osaka-2", key, fmt.Sprint(i))
+			for j := i % 4; j < len(s.Machines()); j += 4 {
+				streams = append(streams, s.Machines()[j].Watch(key))
+			}
+			s.Advance(time.Duration(i*i%97) * time.Millisecond)
+		}
+		shows(s, time.Second, key, "99", streams...)
+		for _, w := range streams {
+			if count(w, watch.Stale) > 0 || reads.Any() {
+				t.Fatalf("there were %d reads from afar, and a watcher was told %+v", len(reads.Seen), w.Events[0])
+			}
+		}
+	})
+}
+
+func TestANewWatcherWhomTheTreeFailsIsServedBeforeSheIsStale(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, proxy := s.Create("osaka-2"), s.Machine("virginia-2")
+		story.Intercept(s, func(l story.Sent[*wire.Publish]) bool { return l.To == proxy })
+		w := proxy.Watch(key)
+		if shows(s, 2*time.Second, key, "0", w); count(w, watch.Stale) > 0 {
+			t.Errorf("she was told %+v", w.Events)
+		}
+	})
+}
+
+// Each proxy on the way may be a little behind the next, so the root's check of the permit does not do for the watcher's proxy.
+func TestAPublishedStateIsNoFirstOneOnceItsPermitHasEnded(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, proxy := s.Create("osaka-2"), s.Machine("virginia-2")
+		answers := story.Intercept(s, func(l story.Sent[*wire.WatchAnswer]) bool { return l.To == proxy })
+		published := story.Watch(s, func(l story.Sent[*wire.Publish]) bool {
+			if l.To == proxy {
+				l.Message.States[0].Permitted = 1
+			}
+			return l.To == proxy
+		})
+		w := proxy.Watch(key)
+		s.Advance(1500 * time.Millisecond)
+		if !published.Any() || len(w.Events) > 0 {
+			t.Errorf("after %d published states she was told %+v", len(published.Seen), w.Events)
+		}
+		answers.End()
+		shows(s, 2*time.Second, key, "0", w)
+	})
+}
