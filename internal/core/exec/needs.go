@@ -126,18 +126,6 @@ func (x *runner) rekey(r *wire.OpRequest, w *Waiter, op *object.Operation) {
 	}
 }
 
-// countFetch takes an object that has come for some waiters. Those that found it charge their wait to the objects that they named.
-func (s *Shelf) countFetch(key object.Key, from object.ShelfID, q *Queue) {
-	giver := s.Env.View.Shelf(from)
-	for _, w := range q.Waiters {
-		if op := w.Request.Op; giver != nil && slices.Contains(op.FoundKeys(), key) {
-			for _, named := range op.Named() {
-				s.Stats.LedTo(named, giver.Region, op.UserCaller(), s.Env.Now)
-			}
-		}
-	}
-}
-
 func insists(r *wire.OpRequest) bool { return r.Misses >= insistAfter }
 
 // heldStill reports whether a request must leave an object as it is, for an older waiter that insists.

@@ -27,6 +27,10 @@ def peek(objects, args, ctx):
 def turn(objects, args):
     objects[0].value.append(objects[0].value.pop(0))
 
+def take(objects, args, ctx):
+    follow(objects, args, ctx)
+    turn(objects, args)
+
 def follow_later(objects, args, ctx):
     ctx.later(0, "p.follow", read = [objects[0].key])
 
@@ -280,4 +284,26 @@ func TestBeforeItsClusterVersionNoCallFindsKeys(t *testing.T) {
 		}
 		s.Expect("osaka-1", b, "0")
 	})
+}
+
+func TestAnIndexStaysNearTheObjectsThatItLeadsTo(t *testing.T) {
+	t.Parallel()
+	const calls = 400
+	for start, mostAway := range map[string]int{"osaka-2": 0, "frankfurt-2": calls / 10} {
+		t.Run(start, func(t *testing.T) {
+			withPointers(t, func(s *story.Stage) {
+				p := pointer(s, start, slices.Concat(manyObjects(s, "osaka-1", calls/2), manyObjects(s, "osaka-3", calls/2))...)
+				var sent []*story.Pending
+				for i := range calls {
+					sent = append(sent, s.Insist("frankfurt-2", callOn(s, "take", p)))
+					s.Finish(sent[:max(i-10, 0)]...)
+				}
+				s.Finish(sent...)
+				atHome := func(call *story.Pending) bool { return s.MachineOf(call.Holder).Region == "osaka" }
+				if away := len(slices.DeleteFunc(sent, atHome)); away > mostAway {
+					t.Errorf("%d of %d calls ran far from the objects that they found", away, calls)
+				}
+			})
+		})
+	}
 }

@@ -169,6 +169,7 @@ paths:
       summary: Run a procedure atomically on up to 16 objects (scope call, or a user)
       description: |
         The procedure gets its objects in the order write, then read. No key may be named twice.
+        For a service token, versions also has the keys that the procedure has found with ctx.need.
         A call is rejected after a million steps or 50 ms of processor time. One that takes over 0.3 ms
         may wait for its turn, and while it does, more like it may be refused with 429.
       parameters:

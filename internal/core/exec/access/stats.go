@@ -60,8 +60,8 @@ type Stats struct {
 	work   meter
 	rush   rush
 	sample sample
-	// came has the users who have lately come for each object, served those whose calls succeeded, and waited those in LedTo.
-	came, served, waited heads
+	// came has the users who have lately come for each object, and served those whose calls succeeded.
+	came, served heads
 	// busy lists the objects that were busy at or since the last review.
 	busy []*Use
 	// candidates lists those that were used mostly by other regions since then.
@@ -202,21 +202,14 @@ func (s *Stats) Ran(op *object.Operation, succeeded bool, origin object.ProxyID,
 			u.addDemand(from, 1, now)
 		}
 		u.streak(origin, from, len(keys) == 1)
-		if from != s.region {
-			s.nominate(u)
+		if from != s.region && !u.listedCandidate && u.Total() >= Evidence && u.Share(s.region) < 0.5 {
+			u.listedCandidate = true
+			s.candidates = append(s.candidates, u)
 		}
 		uses = append(uses, u)
 	}
 	for _, u := range uses {
 		u.vote(uses)
-	}
-}
-
-// nominate has the next review consider an object, if most of its demand is from other regions.
-func (s *Stats) nominate(u *Use) {
-	if !u.listedCandidate && u.Total() >= Evidence && u.Share(s.region) < 0.5 {
-		u.listedCandidate = true
-		s.candidates = append(s.candidates, u)
 	}
 }
 

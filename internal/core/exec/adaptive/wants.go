@@ -145,6 +145,9 @@ func (p *policy) follow(key object.Key, q *exec.Queue, news wire.ObjectHint) {
 			*hint = news
 		}
 		r.Host = 0
+		if !news.Seen { // it has left this shelf, and not declined to come
+			forgetGuesses(r, key)
+		}
 		p.Readmit(r)
 	}
 }
