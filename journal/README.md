@@ -102,6 +102,8 @@ These three were written after the fact.
 | [costly-calls](costly-calls.md) | a limit on real time, and a fair share of it for calls that use much |
 | [bad-deploys](bad-deploys.md) | telling a procedure's errors from its rejections, and removing and rolling back modules |
 | [testing-procedures](testing-procedures.md) | what `fletch test` runs on, and how its seeds order follow-ups |
+| [found-keys](found-keys.md) | how a call gains objects as it runs, and still runs once and finishes |
+| [signatures](signatures.md) | where declared types are checked, and what is written for the clients |
 | [loading-files](loading-files.md) | a module of several files as one source, and the built-in functions that a shop lacked |
 | [lost-tokens](lost-tokens.md) | replacing a lost admin token from a proxy's machine, and logging what admins do |
 | [callers](callers.md) | users' own JWTs: where keys are kept, where rules are checked, and what a shopper could gain by cheating |
