@@ -63,8 +63,6 @@ func packed(t *testing.T, f *fstest.MapFile) *fstest.MapFile {
 	return &fstest.MapFile{Data: out.Bytes()}
 }
 
-var readme = &fstest.MapFile{Data: []byte("Before\n<!-- Made by `make figures` -->\nstale\n<!-- End of the figures. -->\nAfter\n")}
-
 func TestTheSummaryHasTheWorstOfTheNewestRuns(t *testing.T) {
 	// Each run has a bad phase and then a calm one.
 	played := func(day int, commit string, p99 report.Figure, args ...string) *report.Report {
@@ -87,10 +85,8 @@ func TestTheSummaryHasTheWorstOfTheNewestRuns(t *testing.T) {
 	simulated := played(9, "sim", 111)
 	simulated.Run.Simulated = true
 	made, err := Make(fstest.MapFS{
-		ReadmePath:           readme,
 		AppendixTemplatePath: {Data: []byte("All")},
-		TemplatePath: {Data: []byte(`{{define "readme"}}{{.BriefRow "churn-400" "Churn"}}{{end}}` +
-			`{{.Row "churn-400" "Churn"}} {{.Row "holder-loss-400" "Loss"}} {{.Plot "churn-400" "Churn"}}` +
+		TemplatePath: {Data: []byte(`{{.Row "churn-400" "Churn"}} {{.Row "holder-loss-400" "Loss"}} {{.Plot "churn-400" "Churn"}}` +
 			`{{.Row "region-loss-400" "Region"}} {{.Plot "region-loss-400" "Region"}} {{.Row "stutter-400" "Stutter"}} Also {{.Unquoted}}.`)},
 		"reports/z-old/churn-400-1.json":       file(t, played(1, "old", 9999)),
 		"reports/z-old/holder-loss-400-1.json": file(t, played(1, "old", 900, "--tls=false")),
@@ -113,7 +109,6 @@ func TestTheSummaryHasTheWorstOfTheNewestRuns(t *testing.T) {
 			"| Loss | 900 | 200 | 0 | Met at old: longest stall, ms: 900, goal 1,500 | z-old ", "; old, 5 s, without TLS |",
 			"Also [churn-400-before-1](../reports/new/churn-400-before-1.json).",
 		},
-		ReadmePath: {"Before\n<!-- Made by `make figures` -->\n| Churn | 1,600 | 200 | 0 | **1 missed** | new [run 1](reports/new/", "|\n<!-- End of the figures. -->\nAfter\n"},
 		PlotsPath + "/newest-region-loss-400.svg": {">new/region-loss-400-2, commit new<"},
 		PlotsPath + "/newest-churn-400.svg":       {">new/churn-400-2, commit new<", ">all checkouts<", ">10% of all proxies killed<", `<path d="M348 44V256"`},
 	} {
@@ -130,8 +125,7 @@ func TestEveryReportShowsAndAWrongOneHasNoSpeed(t *testing.T) {
 	wrong.OK = false
 	wrong.Violations = []string{"a seat was sold twice"}
 	made, err := Make(fstest.MapFS{
-		ReadmePath:                             readme,
-		TemplatePath:                           {Data: []byte(`{{define "readme"}}{{end}}`)},
+		TemplatePath:                           {Data: []byte("Title")},
 		AppendixTemplatePath:                   {Data: []byte(`{{.Scaling "m" "peak"}}{{.Show "m"}} Quoted: {{(.Run "m/peak-40").Last.CPUUsPerOp}}`)},
 		"reports/m/README.md":                  {Data: []byte("# Title\nSee [that](peak-40.json).")},
 		"reports/m/peak-40.json":               file(t, run(40, 100, 31)),

@@ -117,13 +117,9 @@ func (t *trial) judge() (met, missed []string) {
 }
 
 // goalsCell has the goals that were missed, or else those that were met, and by what code.
-func (t *trial) goalsCell(brief bool) string {
+func (t *trial) goalsCell() string {
 	met, missed := t.judge()
 	switch {
-	case brief && len(missed) > 0:
-		return fmt.Sprintf("**%d missed**", len(missed))
-	case brief && len(met) > 0:
-		return "met at " + strings.Join(t.commits(), ", ")
 	case len(missed) > 0:
 		return "**Missed:** " + strings.Join(missed, "<br>")
 	case len(met) > 0:
@@ -140,18 +136,13 @@ func (rs Runs) commits() (commits []string) {
 }
 
 // Row is a line of a table of trials, with each goal that was missed.
-func (p *page) Row(name, words string) (string, error) { return p.row(name, words, false) }
-
-// BriefRow only counts those goals.
-func (p *page) BriefRow(name, words string) (string, error) { return p.row(name, words, true) }
-
-func (p *page) row(name, words string, brief bool) (string, error) {
+func (p *page) Row(name, words string) (string, error) {
 	t, err := p.Trial(name)
 	if err != nil {
 		return "", err
 	}
 	lost := t.worst(goal{figure: neverAnswered}, func(n report.Figure) string { return whole(int(n)) })
-	cells := []string{words, t.worstOf(highest(checkoutP99)), t.worstOf(in(last, checkoutP99)), lost, t.goalsCell(brief), p.Source(t)}
+	cells := []string{words, t.worstOf(highest(checkoutP99)), t.worstOf(in(last, checkoutP99)), lost, t.goalsCell(), p.Source(t)}
 	return "| " + strings.Join(cells, " | ") + " |", nil
 }
 
@@ -177,12 +168,6 @@ func (t *trial) Waits() string {
 		ms("remote_checkout"),
 		ms("regional_read"),
 	})
-}
-
-// Floors says what the slowest 1% of regional checkouts waited.
-func (t *trial) Floors() string {
-	floors := p99FloorsOf("regional_checkout")
-	return fmt.Sprintf("%s floors in the last phase, and %s in the worst", t.worstOf(in(last, floors)), t.worstOf(highest(floors)))
 }
 
 // Costs is a sentence on what the busiest of a trial's runs used in its last phase.

@@ -13,14 +13,13 @@ import (
 	"text/template"
 )
 
-// The templates have the prose. Both pages, the plots beside each, and a part of the README are made. The appendix is too large to commit.
+// The templates have the prose. Both pages are made, with their plots beside them. The appendix is too large to commit.
 const (
 	TemplatePath         = "docs/performance.tmpl"
 	PagePath             = "docs/performance.md"
 	AppendixTemplatePath = "lab/figures/all-reports.tmpl"
 	AppendixPath         = "out/all-reports.md"
 	PlotsPath            = "docs/plots"
-	ReadmePath           = "README.md"
 )
 
 // page is what a template sees.
@@ -44,15 +43,11 @@ func Make(repository fs.FS) (map[string][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	readme, err := fs.ReadFile(repository, ReadmePath)
-	if err != nil {
-		return nil, err
-	}
 	files := map[string][]byte{}
 	at := func(path string) *page {
 		return &page{path: path, folders: folders, files: files, shown: map[string]bool{}}
 	}
-	return files, errors.Join(at(PagePath).makeSummary(prose), at(AppendixPath).makeAppendix(prose), at(ReadmePath).makeReadme(prose, readme))
+	return files, errors.Join(at(PagePath).makeSummary(prose), at(AppendixPath).makeAppendix(prose))
 }
 
 func (p *page) makeSummary(prose *template.Template) error {
@@ -71,20 +66,6 @@ func (p *page) makeAppendix(prose *template.Template) error {
 		}
 	}
 	p.files[p.path] = tidy(text.Bytes())
-	return err
-}
-
-var madePart = regexp.MustCompile(`(?s)^(.*<!-- Made by .make figures.*?-->\n).*(<!-- End of the figures. -->.*)$`)
-
-// makeReadme puts the template "readme" between the README's two comments.
-func (p *page) makeReadme(prose *template.Template, old []byte) error {
-	kept := madePart.FindSubmatch(old)
-	if kept == nil {
-		return errors.New(ReadmePath + " has lost the comments around its figures")
-	}
-	var text bytes.Buffer
-	err := prose.ExecuteTemplate(&text, "readme", p)
-	p.files[p.path] = slices.Concat(kept[1], tidy(text.Bytes()), kept[2])
 	return err
 }
 

@@ -1,4 +1,4 @@
-// Package figures makes docs/performance.md, its appendix and the README's figures from the
+// Package figures makes docs/performance.md and its appendix from the
 // committed reports. It promises that every file among those shows in the appendix, however bad
 // its figures; that the others quote the newest runs, and the worst of them; and that the same
 // files always give the same bytes.

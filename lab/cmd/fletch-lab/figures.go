@@ -12,8 +12,8 @@ import (
 func init() {
 	root.AddCommand(&cobra.Command{
 		Use:   "figures",
-		Short: "Make " + figures.PagePath + ", its appendix and the README's figures from the files in reports/",
-		Long: `Figures replaces ` + figures.PagePath + ` and the README's figures, which have the newest runs of
+		Short: "Make " + figures.PagePath + " and its appendix from the files in reports/",
+		Long: `Figures replaces ` + figures.PagePath + `, which has the newest runs of
 each workload, and ` + figures.AppendixPath + `, which has every file under reports/. Run it
 in the repository's root.`,
 		Example: "  fletch-lab figures",
