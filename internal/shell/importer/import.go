@@ -1,0 +1,167 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
+)
+
+// Import writes one file.
+type Import struct {
+	Cluster *client.Client
+	Source
+	// Replace overwrites the objects that have other values. SkipBad goes on although rows are bad. DryRun only reads.
+	Replace, SkipBad, DryRun bool
+	// Parallel bounds the rows under way, and Rate, unless it is 0, the rows a second.
+	Parallel, Rate int
+	// StateFile has how far an import that was interrupted has come.
+	StateFile string
+	// Report is told of each row that is bad or left out, and Progress of how many are done. Calls do not overlap.
+	Report   func(Row)
+	Progress func(done, total int)
+
+	mu    sync.Mutex
+	state *state
+	total int
+}
+
+// Counts says what has become of the rows, or would.
+type Counts struct {
+	Created  int `json:"created"`
+	Replaced int `json:"replaced"`
+	// Same counts the objects that had their row's value already, and Kept those that keep another.
+	Same int `json:"same"`
+	Kept int `json:"kept"`
+	Bad  int `json:"bad"`
+}
+
+// ErrBadRows says that nothing was written because of them.
+var ErrBadRows = errors.New("nothing is imported, because of the bad rows")
+
+// Run checks the file, and then writes it. Its counts include those of the runs that it goes on from.
+func (im *Import) Run(ctx context.Context) (_ Counts, err error) {
+	rows := &survey{cluster: im.Cluster}
+	if err := im.Each(func(row Row) error { return rows.add(ctx, row, im.Report) }); err != nil {
+		return Counts{}, err
+	}
+	if rows.bad > 0 && !im.SkipBad && !im.DryRun {
+		return Counts{Bad: rows.bad}, ErrBadRows
+	}
+	im.total, im.state = rows.good, &state{}
+	if !im.DryRun {
+		if im.state, err = resume(ctx, im.Cluster, im.StateFile, fmt.Sprintf("%x %v", rows.digest.Sum64(), im.Replace)); err != nil {
+			return Counts{}, err
+		}
+	}
+	im.state.Bad = rows.bad
+	if err := im.send(ctx, rows); err != nil {
+		return im.state.Counts, errors.Join(err, im.state.save())
+	}
+	return im.state.Counts, im.state.remove()
+}
+
+func (im *Import) send(ctx context.Context, rows *survey) error {
+	pace := rate.NewLimiter(rate.Inf, 1)
+	if im.Rate > 0 {
+		pace = rate.NewLimiter(rate.Limit(im.Rate), im.Rate/100+1)
+	}
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(im.Parallel)
+	count, skipped := 0, im.state.Done
+	err := im.Each(func(row Row) error {
+		if row.Problem != nil || rows.refusals[region(row.Key)] != nil {
+			return nil
+		}
+		if count++; count <= skipped {
+			return nil
+		}
+		number := count
+		writers.Go(func() error { return im.importRow(ctx, number, row) })
+		return pace.Wait(ctx)
+	})
+	if failed := writers.Wait(); failed != nil {
+		return failed
+	}
+	if err == nil && count != im.total {
+		return errors.New("the file has changed since it was checked, or cannot be read twice")
+	}
+	return err
+}
+
+func (im *Import) importRow(ctx context.Context, number int, row Row) error {
+	result, err := im.write(ctx, row)
+	if err != nil {
+		return fmt.Errorf("line %d: %w", row.Line, err)
+	}
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	if result.Kept > 0 {
+		row.Problem = fmt.Errorf("%s has another value, and keeps it", row.Key)
+		im.Report(row)
+	}
+	err = im.state.finish(number, result)
+	im.Progress(im.state.Done, im.total)
+	return err
+}
+
+// write first tries to create the object, which is what most rows need.
+func (im *Import) write(ctx context.Context, row Row) (result, error) {
+	if !im.DryRun {
+		version, err := im.put(ctx, row, client.IfVersion(0))
+		if client.OutcomeOf(err) != client.Rejected {
+			return result{Counts{Created: 1}, witness{row.Key, version}}, err
+		}
+	}
+	existing, err := whenThereIsRoom(ctx, func() (client.Object, error) { return im.Cluster.Get(ctx, row.Key) })
+	done := result{witness: witness{row.Key, existing.Version}}
+	switch {
+	case err != nil:
+		return done, err
+	case existing.Version == 0 && !im.DryRun: // it has just been deleted
+		return im.write(ctx, row)
+	case existing.Version == 0:
+		done.Created++
+	case bytes.Equal(operations.CanonicalJSON(existing.Value), operations.CanonicalJSON(row.Value)):
+		done.Same++
+	case !im.Replace:
+		done.Kept++
+	case im.DryRun:
+		done.Replaced++
+	default:
+		done.Replaced++
+		done.Version, err = im.put(ctx, row)
+	}
+	return done, err
+}
+
+func (im *Import) put(ctx context.Context, row Row, options ...client.Option) (uint64, error) {
+	options = append(options, client.WithPriority(client.Low))
+	return whenThereIsRoom(ctx, func() (uint64, error) { return im.Cluster.Put(ctx, row.Key, json.RawMessage(row.Value), options...) })
+}
+
+// whenThereIsRoom repeats a request for as long as the cluster refuses it in favour of others.
+func whenThereIsRoom[T any](ctx context.Context, request func() (T, error)) (T, error) {
+	for {
+		answer, err := request()
+		e, failed := errors.AsType[*client.Error](err)
+		if !failed || e.Outcome != client.Refused || e.Status != http.StatusTooManyRequests || e.Code == "out_of_memory" {
+			return answer, err
+		}
+		select {
+		case <-ctx.Done():
+			return answer, err
+		case <-time.After(max(e.RetryAfter, time.Second)):
+		}
+	}
+}

@@ -1,0 +1,138 @@
+// Package importer is the work of `fletch import`: it writes the rows of a file into a cluster that is serving.
+//
+// It promises that it has checked the whole file before it writes anything, that it names the line of each bad row, that
+// it never guesses at a number or a date that could be read in two ways, and that it replaces an object only if told to.
+package importer
+
+import (
+	"bufio"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+	"github.com/halden-market/fletch/internal/shell/plaintext"
+)
+
+// Source is a file, and how to read it.
+type Source struct {
+	Path string
+	// Format is "csv" or "jsonl". If it is empty, the file's name tells.
+	Format string
+	// Encoding is the name of one, for a file that is not in Unicode.
+	Encoding string
+	// Key is a pattern like "seat/{row}-{number}". Without one, each line of JSON has a key and a value.
+	Key string
+	Cells
+}
+
+// Row is an object, or else a Problem.
+type Row struct {
+	Line    int
+	Key     string
+	Value   []byte
+	Problem error
+}
+
+var errEncoding = errors.New("this is not UTF-8: save the file so, or say what it is, like --encoding windows-1252")
+
+// Each calls a function with every row that is not empty, until that fails. A key's second row has a problem.
+func (s *Source) Each(do func(Row) error) error {
+	file, err := os.Open(s.Path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	text, read, err := s.open(file)
+	if err != nil {
+		return err
+	}
+	lines := map[string]int{}
+	empty := true
+	err = read(bufio.NewReaderSize(text, headBytes), func(row Row) error {
+		empty = false
+		if row.Problem == nil {
+			row.Problem = check(row, lines[row.Key])
+		}
+		if row.Problem == nil {
+			lines[row.Key] = row.Line
+		}
+		return do(row)
+	})
+	if err == nil && empty {
+		return fmt.Errorf("%s has no rows", s.Path)
+	}
+	return err
+}
+
+func (s *Source) open(file io.Reader) (text io.Reader, read func(*bufio.Reader, func(Row) error) error, err error) {
+	name, zipped := strings.CutSuffix(strings.ToLower(s.Path), ".gz")
+	if zipped {
+		if file, err = gzip.NewReader(file); err != nil {
+			return nil, nil, err
+		}
+	}
+	text = plaintext.NewReader(file)
+	if s.Encoding != "" {
+		encoding, err := htmlindex.Get(s.Encoding)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%q is no known encoding", s.Encoding)
+		}
+		text = plaintext.NewReader(encoding.NewDecoder().Reader(file))
+	}
+	format := s.Format
+	if format == "" {
+		format = strings.TrimPrefix(filepath.Ext(name), ".")
+	}
+	switch format {
+	case "csv", "tsv", "txt":
+		return text, s.readTable, nil
+	case "jsonl", "ndjson", "ldjson", "jsonlines", "json":
+		return text, s.readLines, nil
+	}
+	return nil, nil, fmt.Errorf("the format %q is neither csv nor jsonl: save the file as one of those, or say which it is with --format", format)
+}
+
+// check takes the line of an earlier row with the same key, or 0.
+func check(row Row, earlier int) error {
+	if _, err := object.ParseKey(row.Key); err != nil {
+		return err
+	}
+	switch {
+	case earlier != 0:
+		return fmt.Errorf("line %d has the key %s too", earlier, row.Key)
+	case len(row.Value) > object.MaxValueBytes:
+		return fmt.Errorf("%s has %d bytes, and a value at most %d", row.Key, len(row.Value), object.MaxValueBytes)
+	}
+	return jsonl.CheckDepth(row.Value)
+}
+
+var placeholder = regexp.MustCompile(`\{[^{}]+\}`)
+
+// keyFields lists the names in the key's pattern.
+func (s *Source) keyFields() (names []string) {
+	for _, found := range placeholder.FindAllString(s.Key, -1) {
+		names = append(names, strings.Trim(found, "{}"))
+	}
+	return names
+}
+
+// keyOf fills in the key's pattern.
+func (s *Source) keyOf(field func(name string) string) (key string, err error) {
+	key = placeholder.ReplaceAllStringFunc(s.Key, func(found string) string {
+		text := field(strings.Trim(found, "{}"))
+		if text == "" {
+			err = fmt.Errorf("the key needs %s, which is missing or empty", found)
+		}
+		return text
+	})
+	return key, err
+}

@@ -1,0 +1,102 @@
+package importer
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
+)
+
+// describe has a line for each row, and one for an error.
+func describe(s Source) string {
+	var all strings.Builder
+	err := s.Each(func(row Row) error {
+		if row.Problem != nil {
+			fmt.Fprintf(&all, "line %d: %v\n", row.Line, row.Problem)
+		} else {
+			fmt.Fprintf(&all, "%s %s\n", row.Key, row.Value)
+		}
+		return nil
+	})
+	if err != nil {
+		fmt.Fprintln(&all, err)
+	}
+	return all.String()
+}
+
+func seats(path string) Source {
+	return Source{Path: path, Key: "seat/{id}", Cells: Cells{Types: map[string]string{"price": "number", "on_sale": "date"}}}
+}
+
+func TestATableIsTheSameHoweverItWasSaved(t *testing.T) {
+	const want = `seat/007 {"id":"007","price":1250.5,"on_sale":"2027-03-14","note":"Café; \"quiet\", dark"}` + "\n" +
+		`seat/8 {"id":"8","price":null,"on_sale":"2027-03-15","note":""}` + "\n"
+	const note = `"Café; ""quiet"", dark"`
+	for name, text := range map[string]string{
+		"clean":     "id,price,on_sale,note\n007,1250.5,2027-03-14," + note + "\n8,,2027-03-15,",
+		"German":    "sep=;\nID;Price;On sale;note\n007;1.250,50;14.03.2027;" + note + "\n8;;15.3.2027;",
+		"American":  "id, price, on_sale, note\n\"=\"\"007\"\"\", \"1,250.50\", 3/14/2027 0:00, " + note + "\n8, , \"Mar 15, 2027\",",
+		"tabs":      "id\tprice\ton_sale\tnote\n007\t1 250.5\t14-Mar-2027\t" + note + "\n8\t\t2027/03/15\t",
+		"a report":  "Seats of the 5\" stand,,,,\n,,,,\nid,price,on_sale,note,\n007,1250.5,2027-03-14," + note + ",\n\n,,,,\nid,price,on_sale,note,\n8,,2027-03-15,,\n,,,,",
+		"Macintosh": "id,price,on_sale,note\r007,1250.5,2027-03-14," + note + "\r8,,2027-03-15,",
+	} {
+		saved.Each(t, name+".csv", text, func(t *testing.T, path string) {
+			if got := describe(seats(path)); got != want {
+				t.Errorf("%s gives\n%s", name, got)
+			}
+		})
+	}
+}
+
+func TestEachBadRowIsNamed(t *testing.T) {
+	const header = "A title\nid,price,on_sale,note\n1,2,,\"two\nlines\"\n"
+	for text, says := range map[string]string{
+		"2,1.234,,":          "line 5: price is \"1.234\", which may be 1.234 or 1234: say --decimal",
+		"2,12 EUR,,":         "line 5: price is \"12 EUR\", which is not a number",
+		"2,,01/02/2027,":     "say --dates dmy",
+		"2,,14/03/27,":       "four digits",
+		"1,,,":               "line 5: line 3 has the key seat/1 too",
+		",3,,":               "line 5: the key needs {id}",
+		"1.2E+11,,,":         "line 5: ",
+		"2,3":                "line 5: the row ends before the column \"on_sale\"",
+		"2,3,,quiet, dark":   "line 5: column 5 has \"dark\"",
+		"2,3,,Caf\xe9":       "line 5: this is not UTF-8",
+		"Total,2,,":          "line 5: \"Total\" looks like a row of totals",
+		"2,3,,5\" nail":      "line 5: bare \"",
+		"2,3,,\"open\n3,4,,": "line 5: extraneous or missing \"",
+	} {
+		path := filepath.Join(t.TempDir(), "seats.csv")
+		if err := os.WriteFile(path, []byte(header+text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := describe(seats(path)); !strings.Contains(got, says) {
+			t.Errorf("%q gives\n%s", text, got)
+		}
+	}
+}
+
+func TestOptionsSettleWhatCouldBeReadTwoWays(t *testing.T) {
+	s := seats(filepath.Join(t.TempDir(), "seats.csv"))
+	s.Decimal, s.Dates, s.Encoding = ",", "dmy", "windows-1252"
+	if err := os.WriteFile(s.Path, []byte("id;price;on_sale;note\n1;1.234;01/02/2027;Caf\xe9\n2;9223372036854775807;;"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := describe(s); !strings.Contains(got, `"price":1234,"on_sale":"2027-02-01","note":"Café"`) || !strings.Contains(got, ":9223372036854775807,") {
+		t.Error(got)
+	}
+}
+
+func TestLinesOfJSON(t *testing.T) {
+	saved.Each(t, "a.jsonl", "{\"key\": \"a\", \"value\": [1, 9007199254740993]}\n\n{\"key\":\"b\"}\n{\"id\":7}", func(t *testing.T, path string) {
+		plain, keyed := describe(Source{Path: path}), describe(Source{Path: path, Key: "k/{id}"})
+		if !strings.HasPrefix(plain, "a [1,9007199254740993]\nline 3: b needs a value") || !strings.Contains(plain, "line 4: a line has") {
+			t.Error(plain)
+		}
+		if !strings.HasPrefix(keyed, "line 1: the key needs {id}") || !strings.HasSuffix(keyed, "k/7 {\"id\":7}\n") {
+			t.Error(keyed)
+		}
+	})
+}

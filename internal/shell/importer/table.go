@@ -1,0 +1,215 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/transform"
+)
+
+// Spreadsheets differ in their separators, and people put titles above their tables. Neither needs a guess here:
+// the header is the first row that has the columns which the key names, and the separator is the one that gives it most columns.
+
+const (
+	// headBytes is how far down the header may be.
+	headBytes  = 64 << 10
+	separators = ",;\t|"
+)
+
+// table is a file of CSV whose header has been found.
+type table struct {
+	*Source
+	separator  rune
+	headerLine int
+	// columns has "" for one without a name.
+	columns []string
+}
+
+func (s *Source) readTable(text *bufio.Reader, do func(Row) error) error {
+	text = bufio.NewReaderSize(withNewlines(text), headBytes)
+	head, _ := text.Peek(headBytes) // a failure comes again below
+	t, err := s.findHeader(head)
+	if err != nil {
+		return err
+	}
+	for range t.headerLine - 1 { // a title need not be CSV
+		_, _ = text.ReadSlice('\n')
+	}
+	for records := newCSV(text, t.separator); ; {
+		cells, err := records.Read()
+		var row Row
+		if malformed, is := errors.AsType[*csv.ParseError](err); is {
+			row = Row{Line: malformed.StartLine, Problem: malformed.Err}
+			if malformed.Line > malformed.StartLine { // it has swallowed other rows, so it cannot be skipped
+				return fmt.Errorf("line %d: %w", malformed.StartLine+t.headerLine-1, malformed.Err)
+			}
+		} else if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		} else if cells = trimmed(cells); t.isFiller(cells) {
+			continue
+		} else {
+			row.Line, _ = records.FieldPos(0)
+			row.Key, row.Value, row.Problem = t.parse(cells)
+		}
+		row.Line += t.headerLine - 1
+		if err := do(row); err != nil {
+			return err
+		}
+	}
+}
+
+func newCSV(text io.Reader, separator rune) *csv.Reader {
+	r := csv.NewReader(text)
+	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = separator, -1, separator != '\t'
+	return r
+}
+
+// withNewlines mends a file whose lines end in carriage returns alone, as Excel's "Macintosh" format has them.
+func withNewlines(text *bufio.Reader) io.Reader {
+	head, _ := text.Peek(headBytes) // a failure comes again to the reader
+	if i := bytes.IndexAny(head, "\r\n"); i < 0 || bytes.HasPrefix(bytes.TrimLeft(head[i:], "\r"), []byte("\n")) {
+		return text
+	}
+	return transform.NewReader(text, returnsToNewlines{})
+}
+
+type returnsToNewlines struct{ transform.NopResetter }
+
+func (returnsToNewlines) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
+	return transform.Nop.Transform(dst, bytes.ReplaceAll(src, []byte("\r"), []byte("\n")), atEOF)
+}
+
+func trimmed(cells []string) []string {
+	for i, cell := range cells {
+		cell = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r == '\ufeff' })
+		if len(cell) > 2 && strings.HasPrefix(cell, `="`) && strings.Index(cell[2:], `"`) == len(cell)-3 { // which keeps Excel from dropping zeros
+			cell = cell[2 : len(cell)-1]
+		}
+		cells[i] = cell
+	}
+	return cells
+}
+
+// sameName ignores case, and what people put between words.
+func sameName(a, b string) bool { return strings.EqualFold(joiner.Replace(a), joiner.Replace(b)) }
+
+var joiner = strings.NewReplacer(" ", "", "_", "", "-", "", "\n", "", "\u00a0", "")
+
+func columnNamed(columns []string, name string) int {
+	if i := slices.Index(columns, name); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(columns, func(c string) bool { return sameName(c, name) })
+}
+
+func (s *Source) findHeader(head []byte) (*table, error) {
+	fields := s.keyFields()
+	if len(fields) == 0 {
+		return nil, errors.New("say how to make a key of the columns, like --key 'seat/{row}-{number}'")
+	}
+	var best *table
+	for _, separator := range separators {
+		t := s.headerWith(head, separator, fields)
+		if t != nil && (best == nil || t.headerLine < best.headerLine || t.headerLine == best.headerLine && len(t.columns) > len(best.columns)) {
+			best = t
+		}
+	}
+	switch first, _, _ := bytes.Cut(head, []byte("\n")); {
+	case best != nil:
+		return best, best.nameColumns(append(fields, slices.Sorted(maps.Keys(s.Types))...))
+	case !utf8.Valid(first) || bytes.IndexByte(first, 0) >= 0:
+		return nil, errEncoding
+	default:
+		return nil, fmt.Errorf("no header has the columns %q, which the key needs; the first line is %.200q", fields, first)
+	}
+}
+
+func (s *Source) headerWith(head []byte, separator rune, fields []string) *table {
+	for line := 1; len(head) > 0 && line <= 100; line++ {
+		cells, _ := newCSV(bytes.NewReader(head), separator).Read() // what is malformed is no header
+		cells = trimmed(cells)
+		if !slices.ContainsFunc(fields, func(name string) bool { return columnNamed(cells, name) < 0 }) {
+			return &table{s, separator, line, cells}
+		}
+		_, head, _ = bytes.Cut(head, []byte("\n"))
+	}
+	return nil
+}
+
+// nameColumns spells the columns as the user has, where she has named them.
+func (t *table) nameColumns(names []string) error {
+	for _, name := range names {
+		i := columnNamed(t.columns, name)
+		if i < 0 {
+			return fmt.Errorf("the header has no column %q, but only %q", name, t.columns)
+		}
+		t.columns[i] = name
+	}
+	for i, name := range t.columns {
+		if !utf8.ValidString(name) {
+			return errEncoding
+		}
+		if name != "" && slices.Index(t.columns, name) < i {
+			return fmt.Errorf("the header has two columns named %q", name)
+		}
+	}
+	return nil
+}
+
+// isFiller reports whether a row is empty, or is the header, which joined files and printed pages repeat.
+func (t *table) isFiller(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) || slices.EqualFunc(cells, t.columns, sameName)
+}
+
+var totals = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum):?$`)
+
+func (t *table) parse(cells []string) (key string, value []byte, err error) {
+	for i, cell := range cells {
+		if !utf8.ValidString(cell) {
+			return "", nil, errEncoding
+		}
+		if cell != "" && (i >= len(t.columns) || t.columns[i] == "") {
+			return "", nil, fmt.Errorf("column %d has %.40q, and no name in the header: is there a %q that needs quotes?", i+1, cell, t.separator)
+		}
+	}
+	if first := cmp.Or(cells...); totals.MatchString(first) {
+		return "", nil, fmt.Errorf("%q looks like a row of totals", first)
+	}
+	value = []byte("{")
+	for i, name := range t.columns {
+		if name == "" {
+			continue
+		}
+		if i >= len(cells) {
+			return "", nil, fmt.Errorf("the row ends before the column %q", name)
+		}
+		value, _ = jsontext.AppendQuote(value, name) // it is UTF-8
+		if value, err = t.appendCell(append(value, ':'), name, cells[i]); err != nil {
+			return "", nil, fmt.Errorf("%s is %.40q, which %w", name, cells[i], err)
+		}
+		value = append(value, ',')
+	}
+	value[len(value)-1] = '}'
+	key, err = t.keyOf(func(name string) string {
+		typed, _ := t.appendCell(nil, name, cells[columnNamed(t.columns, name)]) // as above
+		if string(typed) == "null" {
+			return ""
+		}
+		return strings.Trim(string(typed), `"`)
+	})
+	return key, value, err
+}
