@@ -7,6 +7,8 @@ type Feed struct {
 	LagP50Ms Figure `json:"lag_p50_ms"`
 	LagP99Ms Figure `json:"lag_p99_ms"`
 	LagMaxMs Figure `json:"lag_max_ms"`
+	// RereadPerS is how fast one consumer has read them all again.
+	RereadPerS int `json:"reread_per_s"`
 	// Rows counts those of the table in PostgreSQL, and Kills how often its follower was killed.
 	Rows  int `json:"rows"`
 	Kills int `json:"kills"`

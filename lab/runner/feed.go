@@ -48,15 +48,37 @@ func (c *runner) startFeed(ctx context.Context) (stop func(), err error) {
 		return nil, err
 	}
 	c.report.Feed = &report.Feed{}
-	ctx, cancel := context.WithCancel(ctx)
+	playing, cancel := context.WithCancel(ctx)
 	var consumers sync.WaitGroup
 	if c.Feed.Consumer {
-		consumers.Go(func() { c.fail(c.measureLag(ctx, admin)) })
+		consumers.Go(func() { c.fail(c.measureLag(playing, admin)) })
 	}
 	if c.Feed.Postgres != "" {
-		consumers.Go(func() { c.fail(c.killFollowers(ctx)) })
+		consumers.Go(func() { c.fail(c.killFollowers(playing)) })
 	}
-	return func() { cancel(); consumers.Wait(); admin.Close() }, nil
+	return func() {
+		defer admin.Close()
+		cancel()
+		consumers.Wait()
+		if c.Feed.Consumer {
+			c.fail(c.rereadFeed(ctx, admin))
+		}
+	}, nil
+}
+
+// rereadFeed times one consumer that has all the play's changes before it.
+func (c *runner) rereadFeed(ctx context.Context, admin *client.Client) error {
+	began, changes := time.Now(), 0
+	for page, err := range admin.FollowFeed(ctx, feedName, client.FeedRead{FeedStart: client.FeedStart{From: client.FromOldest}}) {
+		if changes += len(page.Changes); err != nil {
+			return err
+		} else if changes >= c.report.Feed.Changes {
+			break
+		}
+	}
+	c.report.Feed.RereadPerS = int(float64(changes) / time.Since(began).Seconds())
+	c.display.say("one consumer read them again at %d a second", c.report.Feed.RereadPerS)
+	return nil
 }
 
 // lagMeter is a follow.Destination that keeps only how long after its operation ran each change has come.
