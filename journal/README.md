@@ -162,6 +162,8 @@ These three were written after the fact.
 | [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
 | [witnesses](witnesses.md) | how a group whose disks all went back comes to stop |
 | [change-feeds](change-feeds.md) | where the backlog of a feed lives, and how it is read |
+| [erasure](erasure.md) | how deleted values leave the disks, and why receipts cannot be hurried |
+| [live-import](live-import.md) | reading CSV without guesses, and writing it beside a sale |
 
 ## Decisions without a file
 These came with the design, and no rival was built: the atlas, off the path of operations; judging time

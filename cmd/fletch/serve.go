@@ -2,15 +2,18 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/halden-market/fletch/internal/shell/erasure"
 	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
@@ -87,6 +90,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.TLSNames, "tls-name", nil, "more `hosts` for the certificate from the cluster's authority")
 	flags.Var(memoryFlag{&o.Memory}, "memory", "the most memory to use, such as 4GiB (default: 75% of the machine's or the cgroup's)")
 	flags.IntVar(&o.Limits.Connections, "max-connections", 0, "the most client connections at once (default: 8192 for each GiB of --memory, up to 100000)")
+	flags.DurationVar(&o.EraseWithin, "erase-within", erasure.DefaultWithin, "how long a deleted or overwritten value may stay on its disk")
 	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&o.Tracing.Endpoint, "trace-endpoint", "", "the `URL` of an OpenTelemetry collector, for OTLP over HTTP (default: by OTEL_EXPORTER_OTLP_ENDPOINT, or no traces)")
@@ -97,6 +101,9 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 }
 
 func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
+	if o.EraseWithin < time.Minute {
+		return errors.New("--erase-within is at least 1m")
+	}
 	if err := fillFlags(flags, flags); err != nil {
 		return err
 	}

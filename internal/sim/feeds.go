@@ -3,10 +3,12 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/node"
 )
 
 // AddFeeds has change feeds created and read during a plan's faults.
@@ -42,6 +44,9 @@ func (ft *feedTrial) start(count int, length time.Duration) {
 		// One that sleeps through the faults needs all that repair has saved.
 		pauseAfter := pick(ft.rng, ft.rng.between(0, length/2), never/2)
 		ft.creating++
+		for range 4 {
+			ft.cluster.After(ft.rng.between(0, length), ft.scrubAndErase)
+		}
 		ft.cluster.After(pick(ft.rng, 0, ft.rng.between(0, length)), func() {
 			ft.cluster.createFeed(feed, func(created atlas.Feed) {
 				consumer := ft.cluster.Consume(created, options)
@@ -52,6 +57,20 @@ func (ft *feedTrial) start(count int, length time.Duration) {
 				})
 			})
 		})
+	}
+}
+
+// scrubAndErase has some proxies scrub their logs, and the key that was last deleted erased. Neither may disturb anything else.
+func (ft *feedTrial) scrubAndErase() {
+	c := ft.cluster
+	for _, m := range c.where(func(m *Machine) bool { return m.Running() && ft.rng.chance(0.5) }) {
+		m.process.accept(input{call: func(core *node.Node) { core.Scrub() }})
+	}
+	for _, w := range slices.Backward(c.checker.fed.writes) {
+		if m := c.anyRunning(); len(w.value) == 0 && m.Running() && m.process.atlas.Format.InUse >= atlas.FeedsSince {
+			m.Command(atlas.Command{Erase: &atlas.Erasure{Key: w.key, Through: w.version}}, Timeout, func(node.CommandResult) {})
+			return
+		}
 	}
 }
 

@@ -50,6 +50,7 @@ func (a *Atlas) Stamp(previous *Atlas) {
 	}
 	stamp(&a.Changed.Regions, a.Regions, previous.Regions)
 	stamp(&a.Changed.Endpoints, a.Endpoints, previous.Endpoints)
+	stamp(&a.Changed.Erasures, a.Erasures, previous.Erasures)
 	stamp(&a.Changed.Modules, a.Modules, previous.Modules)
 	stamp(&a.Changed.Tokens, a.Tokens, previous.Tokens)
 	stamp(&a.Changed.Issuers, a.Issuers, previous.Issuers)
@@ -124,6 +125,9 @@ func (a *Atlas) takeUnchanged(other *Atlas, since Version) {
 	}
 	if a.Changed.Endpoints <= since {
 		a.Endpoints = other.Endpoints
+	}
+	if a.Changed.Erasures <= since {
+		a.Erasures = other.Erasures
 	}
 	if a.Changed.Modules <= since {
 		a.Modules = other.Modules

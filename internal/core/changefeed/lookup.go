@@ -63,7 +63,7 @@ func (s *Store) blocksOf(seg, was *segment) ([]block, error) {
 	if len(blocks) == 0 || blocks[len(blocks)-1].End < was.End {
 		return nil, ErrDamaged
 	}
-	s.locked(func() { seg.blocks = blocks })
+	s.unlessReplaced(seg, was, func() { seg.blocks = blocks })
 	return blocks, nil
 }
 
@@ -71,7 +71,16 @@ func (s *Store) blocksOf(seg, was *segment) ([]block, error) {
 // An open one may only have been sealed, and so renamed.
 func (s *Store) noteFailure(seg, was *segment, err error) {
 	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNoFile) && was.sealed {
-		s.locked(func() { seg.damaged = true })
+		s.unlessReplaced(seg, was, func() { seg.damaged = true })
+	}
+}
+
+// unlessReplaced calls a function with the lock, if a segment's file is surely still the one that a copy of it tells of.
+func (s *Store) unlessReplaced(seg, was *segment, do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg.edition == was.edition && was.edition%2 == 0 {
+		do()
 	}
 }
 

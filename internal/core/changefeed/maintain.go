@@ -22,7 +22,7 @@ const (
 	largestSegment   = 4 << 20
 )
 
-// Maintain writes and syncs the records that are due, and drops those that the atlas's feeds no longer keep.
+// Maintain writes and syncs the records that are due, drops those that the atlas's feeds no longer keep, and carries out its erasures.
 // Spare is the room that is left for them on the disk, and below 0 what they must give back.
 // After an error the store works on without the records that it could not keep.
 func (s *Store) Maintain(a *atlas.Atlas, now object.Millis, spare int64) error {
@@ -40,7 +40,7 @@ func (s *Store) Maintain(a *atlas.Atlas, now object.Millis, spare int64) error {
 		err = errors.Join(err, s.seal(a, now), s.trim(a, now, spare))
 		s.thin(now)
 	}
-	return err
+	return errors.Join(err, s.erase(a, all))
 }
 
 // passed reports whether a period has gone by, or the clock has been set back.
@@ -91,7 +91,7 @@ func (s *Store) flush(a *atlas.Atlas, now object.Millis, all bool) (err error) {
 
 // write appends a block to the segment that it continues, or to a new one.
 func (s *Store) write(a *atlas.Atlas, now object.Millis, st *stream, r *run) error {
-	seg := &segment{stream: st.id, Span: Span{r.First, r.First}, opened: now}
+	seg := &segment{stream: st.id, Span: Span{r.First, r.First}, opened: now, erased: a.LastErasure()}
 	s.locked(func() {
 		for _, open := range slices.Backward(st.segments) {
 			if open.End == r.First && !open.sealed && !open.damaged && !full(a, open, now) {
@@ -103,7 +103,8 @@ func (s *Store) write(a *atlas.Atlas, now object.Millis, st *stream, r *run) err
 		}
 	})
 	var h header
-	s.scratch, h = encodeBlock(s.scratch, r)
+	erased, _ := eraserOf(a, st.id.Feed, 0).apply(*r)
+	s.scratch, h = encodeBlock(s.scratch, &erased)
 	err := s.files.Append(seg.name(), s.scratch)
 
 	s.mu.Lock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -21,6 +22,7 @@ type Files interface {
 	ReadAt(name string, into []byte, offset int64) error
 	// Rename replaces any file of the new name.
 	Rename(from, to string) error
+	// Remove succeeds if there is no such file.
 	Remove(name string) error
 	// Sync makes the contents of some files durable, and the names of all.
 	Sync(names []string) error
@@ -46,6 +48,8 @@ type segment struct {
 	opened   object.Millis // when it got its first block
 	unsynced bool
 	damaged  bool
+	erased   atlas.Version // the last erasure that it is known to have had
+	edition  int           // is odd while its file is being replaced
 }
 
 type block struct {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -32,6 +33,7 @@ type Store struct {
 	heads         []Head
 	unwritten     int // bytes
 	asked, synced Ticket
+	erased        atlas.Version
 
 	// These are Maintain's own.
 	flushed, thinned object.Millis
@@ -76,7 +78,9 @@ func Open(files Files) (*Store, error) {
 
 func (s *Store) load(name string, size int64) (err error) {
 	seg := segmentNamed(name, size)
-	if seg == nil {
+	if name == rewriteName {
+		return s.files.Remove(name)
+	} else if seg == nil {
 		return nil
 	}
 	if !seg.sealed {

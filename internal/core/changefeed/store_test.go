@@ -255,6 +255,42 @@ func TestReadersAndTheCoreNeedNotWaitForMaintenance(t *testing.T) {
 	}
 }
 
+func TestAnErasureOutlivesAPowerCutAtAnyMoment(t *testing.T) {
+	for power := range 25 {
+		b := newBench(t)
+		for n := range uint64(4) {
+			b.fill(n*1000, n*1000+1000)
+			b.askSync()
+			_ = b.maintain(0)
+		}
+		b.atlas.Erasures = []atlas.Erasure{{ID: 9, Key: "k3", Through: 4500}}
+		b.files.power = power
+		_ = b.maintain(0)
+		for name, data := range b.files.data {
+			b.files.data[name] = data[:b.files.synced[name]]
+		}
+		b.files.power = 1 << 30
+		b.restart()
+		b.fill(4000, 5000) // as a replica that is behind would, or a proxy that has been away
+		for b.Erased() < 9 {
+			if err := b.maintain(0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		b.restart()
+		erased := 0
+		_ = b.walk(theStream, 0, func(r *Record, _ []byte) bool {
+			if c := r.Changes[0]; len(c.Value) == 0 && c.Erased && string(c.Key) == "k3" {
+				erased++
+			}
+			return true
+		})
+		if end, _ := b.readFrom(0); end != 5000 || erased != 450 {
+			t.Fatalf("after %d changes there are %d records, of which %d are erased", power, end, erased)
+		}
+	}
+}
+
 func TestSharesDivideTheKeys(t *testing.T) {
 	picked := make([]int, 3)
 	for i := range 3000 {

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "4a1f00da6ecb18fb"
+const goldenDigest = "5df69e5623d0fb68"

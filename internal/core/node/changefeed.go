@@ -66,7 +66,7 @@ func (r *replicaSet) reportStreams() {
 		for _, stream := range s.state.Feeding.Streams {
 			heads = append(heads, changefeed.Head{
 				Stream: changefeed.StreamID{Feed: stream.Feed, Shelf: s.id}, Length: stream.Length,
-				InTouch: r.env.Now-s.group.Contact() <= outageAfter, Leads: s.serves(),
+				InTouch: s.inTouch(), Leads: s.serves(),
 			})
 		}
 	}

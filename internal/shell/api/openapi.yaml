@@ -801,6 +801,43 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/FeedPage"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures:
+    get:
+      operationId: listErasures
+      summary: Ask every proxy how far it has come with the erasures (scope admin)
+      responses:
+        "200":
+          description: The erasures that some proxy has yet to do. A proxy has done those whose IDs are at most its `done`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [atlas_version, under_way, proxies]
+                properties:
+                  atlas_version: {type: integer}
+                  under_way: {type: array, items: {$ref: "#/components/schemas/Erasure"}}
+                  proxies:
+                    type: array
+                    items:
+                      type: object
+                      properties: {name: {type: string}, done: {type: integer}, absent: {type: boolean}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: beginErasure
+      summary: Rid all proxies and feeds of a deleted key's values (scope admin)
+      description: It does not delete the key. `fletch erase` does both.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Erasure"}
+      responses:
+        "200":
+          description: The erasure has begun.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Erasure"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/join-tokens:
     post:
       operationId: createJoinToken
@@ -1241,6 +1278,14 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}, {properties: {outcome: {enum: [unknown]}}}]
   schemas:
+    Erasure:
+      type: object
+      additionalProperties: false
+      required: [key]
+      properties:
+        id: {type: integer, readOnly: true}
+        key: {type: string}
+        through_version: {type: integer, description: "That of its delete, as a feed tells it. Later values stay."}
     Feed:
       type: object
       additionalProperties: false

@@ -94,6 +94,8 @@ func (s *Store) writeCachedMarks() error {
 }
 
 func (s *Store) deleteGarbage() error {
+	s.deleting.Lock()
+	defer s.deleting.Unlock()
 	s.mu.Lock()
 	files := s.pendingWork.garbage
 	s.pendingWork.garbage = nil

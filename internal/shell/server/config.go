@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
@@ -46,6 +47,8 @@ type Config struct {
 	// Memory sets the limit on data, and those of Limits that are left out. 0 means no limit on data.
 	Memory  budget.Budget
 	Tracing tracing.Config
+	// EraseWithin is how long a deleted value may stay on the disk. 0 means erasure.DefaultWithin.
+	EraseWithin time.Duration
 
 	// Emulate adds the delays of package world, unless NoDelays, and serves Switches.
 	Emulate, NoDelays bool

@@ -9,10 +9,11 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/erasure"
 	"github.com/halden-market/fletch/internal/shell/feeds"
 )
 
-// replicasQuestion asks a proxy for its []node.ReplicaState, in JSON. All other questions are for its feeds or its keeper.
+// replicasQuestion asks a proxy for its []node.ReplicaState, in JSON.
 const replicasQuestion = "replicas"
 
 const (
@@ -26,6 +27,9 @@ const (
 func (s *server) answer(a *atlas.Atlas, asker object.ProxyID, question []byte) []byte {
 	if rest, found := bytes.CutPrefix(question, []byte(feeds.QuestionPrefix)); found {
 		return s.feeds.Answer(asker, rest)
+	}
+	if string(question) == erasure.Question {
+		return s.erasure.Answer()
 	}
 	if string(question) != replicasQuestion {
 		return s.trust.keeper.Answer(a, asker, question)

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+)
+
+// Erasure has all proxies get rid of the values that a key had up to some version.
+type Erasure struct {
+	ID             uint64 `json:"id,omitempty"`
+	Key            string `json:"key"`
+	ThroughVersion uint64 `json:"through_version"`
+}
+
+// Erasures is how far those have come that some proxy has yet to do.
+type Erasures struct {
+	// An erasure whose ID is at most AtlasVersion has ended, unless it or a later one of its key is under way.
+	AtlasVersion uint64          `json:"atlas_version"`
+	UnderWay     []Erasure       `json:"under_way"`
+	Proxies      []ProxyErasures `json:"proxies"`
+}
+
+// ProxyErasures says that a proxy has done the erasures whose IDs are at most Done.
+type ProxyErasures struct {
+	Name   string `json:"name"`
+	Done   uint64 `json:"done"`
+	Absent bool   `json:"absent"`
+}
+
+// BeginErasure is for a key that has been deleted. In feeds it erases the values up to a version, which should
+// be that of the delete, as a feed tells it. `fletch erase` does all of that.
+func (c *Client) BeginErasure(ctx context.Context, key string, throughVersion uint64) (e Erasure, err error) {
+	body, _ := json.Marshal(Erasure{Key: key, ThroughVersion: throughVersion}) // only strings and numbers
+	err = c.do(ctx, &request{method: http.MethodPost, path: "/v1/erasures", body: body, serial: true}, &e)
+	return e, err
+}
+
+// Erasures asks every proxy how far it has come.
+func (c *Client) Erasures(ctx context.Context) (all Erasures, err error) {
+	err = c.do(ctx, &request{method: http.MethodGet, path: "/v1/erasures", serial: true}, &all)
+	return all, err
+}

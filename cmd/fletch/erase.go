@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/undo"
+)
+
+func init() { commands = append(commands, newErase) }
+
+func newErase() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "erase KEY...", GroupID: groupOperate, Short: "Delete keys, and rid all proxies and feeds of their values",
+		Long: `Delete keys, and rid all proxies of the values that they have had. In feeds, a marker takes each value's place.
+That takes as long as receipts are kept, and a minute or two more. It goes on if this command is stopped.
+Backups, and whatever a consumer has copied, still have the values. See docs/erasure.md.`,
+		Example: "  fletch erase customer/77 cart/77@osaka --wait", Args: cobra.MinimumNArgs(1),
+	}
+	wait := cmd.Flags().Bool("wait", false, "end only once the values are gone, and fail if a proxy is absent")
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, keys []string) error {
+		begun := make([]client.Erasure, len(keys))
+		var all errgroup.Group
+		all.SetLimit(8)
+		for i, key := range keys {
+			all.Go(func() (err error) {
+				if begun[i], err = undo.Erase(ctx, c, key); err != nil {
+					return fmt.Errorf("%s: %w", key, err)
+				}
+				return nil
+			})
+		}
+		if err := all.Wait(); err != nil {
+			return err
+		}
+		if !*wait {
+			return out.line(map[string]any{"erasures": begun}, "deleted; the values will be gone in some minutes")
+		}
+		return awaitErasures(ctx, c, out, begun)
+	})
+	return cmd
+}
+
+func awaitErasures(ctx context.Context, c *client.Client, out *printer, begun []client.Erasure) error {
+	out.note("Deleted. Waiting for the receipts to expire, and for the proxies to rewrite their files.")
+	bar := newBar(out)
+	absent, err := undo.AwaitErasures(ctx, c, begun, func(done, total int) { bar.show("erasing", int64(done), int64(total)) })
+	bar.clear()
+	if err != nil {
+		return err
+	}
+	if err := out.line(map[string]any{"erasures": begun, "absent": absent}, "the values are gone from every proxy that runs"); err != nil || len(absent) == 0 {
+		return err
+	}
+	return hinted(fmt.Errorf("the disks of %s are absent, and may still have them", strings.Join(absent, ", ")),
+		"each erases them when it returns; destroy the disk of any that will not, and `fletch remove` it")
+}

@@ -1,0 +1,176 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/spf13/cobra"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/undo"
+)
+
+func init() { commands = append(commands, newHistory, newRevert) }
+
+// moment is a flag that takes a time, or how long ago that was.
+type moment time.Time
+
+func (m *moment) Type() string   { return "time" }
+func (m *moment) String() string { return "" }
+
+func (m *moment) Set(text string) error {
+	at, err := time.Parse(time.RFC3339, text)
+	if ago := new(period); ago.Set(text) == nil {
+		at = time.Now().Add(-time.Duration(*ago))
+	} else if err != nil {
+		return errors.New("it is a time like 2027-01-31T12:00:00Z, or how long ago that was, like 90m or 2d")
+	}
+	*m = moment(at)
+	return nil
+}
+
+func addScopeFlags(cmd *cobra.Command, scope *undo.Scope) {
+	cmd.Flags().Var((*moment)(&scope.Since), "since", "only changes from this time on, like 90m or 2027-01-31T12:00:00Z")
+	cmd.Flags().StringVar(&scope.Feed, "feed", "", "the `name` of the feed to read (default: the one that keeps these keys longest)")
+}
+
+func explainUndo(err error) error {
+	if _, gap := errors.AsType[*client.GapError](err); gap {
+		return hinted(err, "nothing was reverted; try a later --since")
+	} else if errors.Is(err, undo.ErrNoFeed) {
+		return hinted(err, "changes are kept only once `fletch feed create` has asked for them")
+	}
+	return err
+}
+
+func newHistory() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "history KEY", GroupID: groupOperate, Short: "Show the changes to a key, as far as a feed has kept them",
+		Example: "  fletch history event/7/prices --since 1h", Args: exactly(1),
+	}
+	var scope undo.Scope
+	addScopeFlags(cmd, &scope)
+	limit := cmd.Flags().Uint16("limit", 100, "show only the last `number` of changes")
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		if scope.Cluster, scope.Key = c, args[0]; scope.Key == "" {
+			return errors.New("the key is empty")
+		}
+		changes, count, gaps, err := scope.History(ctx, int(*limit))
+		if err != nil {
+			return explainUndo(err)
+		}
+		if len(changes) < count {
+			out.note("These are the last %d of %d changes.", len(changes), count)
+		}
+		if len(gaps) > 0 {
+			out.note("Some may be missing: %v.", &client.GapError{Gaps: gaps})
+		}
+		return out.print(map[string]any{"changes": append([]client.FeedChange{}, changes...), "count": count, "gaps": gaps}, func(w io.Writer) {
+			fmt.Fprintln(w, "VERSION\tAT\tBY\tOPERATION\tVALUE")
+			for _, c := range changes {
+				fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", c.Version, c.At.Format("2006-01-02T15:04:05.000Z07:00"), describeWriter(&c), c.Operation, describeValue(&c))
+			}
+		})
+	})
+	return cmd
+}
+
+func describeWriter(c *client.FeedChange) string {
+	if c.Procedure == "" {
+		return "-"
+	}
+	return fmt.Sprintf("%s@%d", c.Procedure, c.ModuleVersion)
+}
+
+func describeValue(c *client.FeedChange) string {
+	switch {
+	case c.Erased:
+		return "(erased)"
+	case c.Deleted:
+		return "(deleted)"
+	}
+	return strings.NewReplacer("\n", " ", "\r", " ", "\t", " ").Replace(string(c.Value))
+}
+
+func newRevert() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "revert", GroupID: groupOperate, Short: "Undo the changes of some time, module or operation",
+		Long: `Undo the changes that meet all the conditions given, as far as a feed has kept them. Each key gets
+back its value from before the first of them, by a new write. A key that anything else has changed
+since then is reported and left alone. Keys are reverted one by one, and not as one operation.
+It is safe to run again.`,
+		Example: `  fletch revert --prefix event/ --written-by prices@2 --dry-run
+  fletch revert --key event/7/prices --since 2027-01-31T12:00:00Z`,
+		Args: exactly(0),
+	}
+	r, flags := &undo.Revert{}, cmd.Flags()
+	flags.StringVar(&r.Prefix, "prefix", "", "only keys with this `start`")
+	flags.StringVar(&r.Key, "key", "", "only this `key`")
+	addScopeFlags(cmd, &r.Scope)
+	flags.Var((*moment)(&r.Until), "until", "only changes before this time")
+	writer := flags.String("written-by", "", "only changes by this `module`, or one version of it, like prices@2")
+	flags.StringVar(&r.Operation, "operation", "", "only the changes of the operation with this `ID`")
+	flags.BoolVar(&r.DryRun, "dry-run", false, "change nothing, and say what would be")
+	cmd.MarkFlagsMutuallyExclusive("prefix", "key")
+	cmd.MarkFlagsOneRequired("since", "written-by", "operation")
+	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
+		r.Cluster = c
+		if err := parseCulprit(r, *writer); err != nil {
+			return err
+		}
+		keys, err := r.Run(ctx)
+		if len(keys) == 0 && err != nil {
+			return explainUndo(err)
+		}
+		return cmp.Or(err, printRevert(out, keys, r.DryRun))
+	})
+	return cmd
+}
+
+func parseCulprit(r *undo.Revert, writer string) error {
+	module, version, versioned := strings.Cut(writer, "@")
+	r.Module = module
+	r.ModuleVersion, _ = strconv.ParseUint(version, 10, 32) // an error leaves 0
+	if versioned && (r.ModuleVersion == 0 || module == "") || strings.Contains(module, ".") {
+		return fmt.Errorf("--written-by is a module, like prices or prices@2, and not %q", writer)
+	}
+	if r.Operation != "" {
+		const length = 36 // an epoch may follow
+		id, err := uuid.Parse(r.Operation[:min(len(r.Operation), length)])
+		if err != nil {
+			return fmt.Errorf("--operation is an ID as `fletch history` shows it, and not %q", r.Operation)
+		}
+		r.Operation = id.String()
+	}
+	return nil
+}
+
+// printRevert fails if any key is left as it is.
+func printRevert(out *printer, keys []*undo.Key, dryRun bool) error {
+	counts := map[undo.Verdict]int{}
+	for _, k := range keys {
+		counts[k.Verdict]++
+	}
+	err := out.print(map[string]any{"dry_run": dryRun, "keys": append([]*undo.Key{}, keys...)}, func(w io.Writer) {
+		fmt.Fprintln(w, "KEY\tCHANGES\tVERDICT")
+		for _, k := range keys {
+			fmt.Fprintf(w, "%s\t%d\t%s\n", k.Key, k.Changes, cmp.Or(k.Verdict, "unfinished"))
+		}
+	})
+	if dryRun {
+		out.note("%d of %d keys would be reverted. Nothing has changed.", counts[undo.Reverted], len(keys))
+		return err
+	}
+	out.note("%d of %d keys are reverted.", counts[undo.Reverted], len(keys))
+	if left := counts[undo.ChangedSince] + counts[undo.Erased]; left > 0 {
+		return hinted(fmt.Errorf("%d keys are left as they are", left), "`fletch history KEY` shows what has happened to one")
+	}
+	return err
+}

@@ -1,0 +1,139 @@
+package changefeed
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+const (
+	// eraseStep is the bytes of files that one Maintain searches for values to erase.
+	eraseStep = 2 << 20
+	// rewriteName is that of a segment's next contents, until they are whole.
+	rewriteName = "rewrite"
+)
+
+// eraser has the last version to erase of each key.
+type eraser map[string]object.Version
+
+// eraserOf is for the erasures after some ID that concern a feed.
+func eraserOf(a *atlas.Atlas, id, after atlas.Version) (e eraser) {
+	feed := a.Feed(id)
+	for _, erasure := range a.Erasures {
+		if erasure.ID <= after || feed != nil && !strings.HasPrefix(string(erasure.Key), feed.Prefix) {
+			continue
+		}
+		if e == nil {
+			e = eraser{}
+		}
+		e[string(erasure.Key)] = erasure.Through
+	}
+	return e
+}
+
+// apply returns a run with markers in the place of the values, and reports whether it had any.
+func (e eraser) apply(r run) (_ run, changed bool) {
+	if len(e) == 0 {
+		return r, false
+	}
+	records := make([]byte, 0, len(r.records))
+	_ = Each(r.records, func(record *Record, encoded []byte) bool { // this store has encoded them
+		if e.eraseIn(record) {
+			records, changed = record.appendTo(records), true
+		} else {
+			records = append(records, encoded...)
+		}
+		return true
+	})
+	r.records = records
+	return r, changed
+}
+
+func (e eraser) eraseIn(r *Record) (changed bool) {
+	for i := range r.Changes {
+		if c := &r.Changes[i]; c.Version <= e[string(c.Key)] && len(c.Value)+len(c.Replaced) > 0 {
+			*c = Change{Key: c.Key, Version: c.Version, Previous: c.Previous, Erased: !c.Deleted(), PreviousErased: c.Previous != 0}
+			changed = true
+		}
+	}
+	return changed
+}
+
+// Erased is the ID of the last erasure whose values, and those of all before it, are in none of the files.
+func (s *Store) Erased() (id atlas.Version) {
+	s.locked(func() { id = s.erased })
+	return id
+}
+
+// erase takes a step through the segments that were written before the atlas's erasures.
+// Flushed says that all records which were waiting have just been written by this atlas.
+func (s *Store) erase(a *atlas.Atlas, flushed bool) error {
+	last := a.LastErasure()
+	if last <= s.Erased() {
+		return nil
+	}
+	searched := int64(0)
+	for _, seg := range s.segments(func(seg *segment) bool { return seg.erased < last }) {
+		if searched >= eraseStep {
+			return nil
+		}
+		if e := eraserOf(a, seg.stream.Feed, seg.erased); len(e) > 0 {
+			searched += seg.size
+			if err := s.rewrite(seg, e); err != nil {
+				s.locked(func() { seg.damaged = true })
+				return err
+			}
+		}
+		s.locked(func() { seg.erased = last })
+	}
+	if flushed {
+		s.locked(func() { s.erased = last })
+	}
+	return nil
+}
+
+// rewrite replaces a segment's file, if that has any value to erase.
+func (s *Store) rewrite(seg *segment, e eraser) error {
+	var was segment
+	s.locked(func() { was = *seg })
+	data, blocks, err := s.erasedCopy(seg, &was, e)
+	if err != nil || data == nil {
+		return err
+	}
+	if err := errors.Join(s.files.Remove(rewriteName), s.files.Append(rewriteName, data), s.files.Sync([]string{rewriteName})); err != nil {
+		return err
+	}
+	s.locked(func() { seg.edition++ })
+	err = s.files.Rename(rewriteName, was.name())
+	s.locked(func() {
+		seg.edition++
+		seg.blocks, seg.size = blocks, int64(len(data))
+	})
+	return errors.Join(err, s.files.Sync(nil))
+}
+
+// erasedCopy returns no data if there is nothing to erase.
+func (s *Store) erasedCopy(seg, was *segment, e eraser) (data []byte, blocks []block, err error) {
+	old, err := s.blocksOf(seg, was)
+	var reader blockReader
+	found := false
+	for _, b := range old {
+		r, err := reader.read(s.files, was.name(), b)
+		if err != nil {
+			return nil, nil, err
+		}
+		encoded := reader.packed
+		if r, changed := e.apply(r); changed {
+			encoded, b.header = encodeBlock(nil, &r)
+			found = true
+		}
+		blocks = append(blocks, block{b.header, int64(len(data))})
+		data = append(data, encoded...)
+	}
+	if !found {
+		return nil, nil, err
+	}
+	return data, blocks, nil
+}

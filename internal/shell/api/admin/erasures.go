@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"cmp"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/problem"
+)
+
+func (s *Handlers) Erase(x *Request) *problem.Problem {
+	var spec client.Erasure
+	if p := cmp.Or(s.readSpec(x, &spec), s.NeedsFeeds()); p != nil {
+		return p
+	}
+	key, err := object.ParseKey(spec.Key)
+	if err != nil || spec.ID != 0 {
+		return problem.Invalid.Because("an erasure has a valid key, and through_version")
+	}
+	result, p := s.command(x, atlas.Command{Erase: &atlas.Erasure{Key: key, Through: object.Version(spec.ThroughVersion)}}, "erase", spec.Key)
+	if p != nil {
+		return p
+	}
+	for _, e := range result.Atlas.Erasures { // one that has ended already keeps the ID 0, which all have done
+		if e.Key == key {
+			spec.ID = uint64(e.ID)
+		}
+	}
+	return x.AnswerWith(spec)
+}

@@ -1,0 +1,165 @@
+// Package erasure rids a proxy of the values that have been deleted or overwritten.
+//
+// It promises that such a value leaves a running proxy's files, and all that it keeps in memory, within
+// Config.Within. And a proxy says that it has done an atlas.Erasure only once that key's values have, from its feeds too.
+//
+// An old value is in three kinds of place:
+//
+//   - In the shelves' states: in the receipts of operations that read it, and in parcels that are yet to be forgotten. Those go by
+//     themselves. Receipts cannot be hurried, since a retry must get its first outcome, and they do not say which keys they tell of.
+//   - In logs, snapshots, and what Pebble has yet to compact. A scrub takes a checkpoint of every replica, and then compacts.
+//   - In feeds, which keep it on purpose, until an erasure has them put a marker in its place (changefeed/erase.go).
+//
+// So a value is gone after the first scrub that begins once its receipts have expired. Scrubs come often enough for that to be in time.
+// For an erasure, a proxy scrubs as soon as the receipts should have expired, and checks that in the states which it has saved.
+package erasure
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/shell/raftlog"
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
+)
+
+const (
+	// DefaultWithin is Config.Within unless an operator says otherwise.
+	DefaultWithin = time.Hour
+	// shortestRest lies between two scrubs, each of which writes all the proxy's objects.
+	shortestRest = 10 * time.Second
+	// scrubPatience is how long the checkpoints of one scrub may take.
+	scrubPatience = 10 * time.Minute
+)
+
+// Proxy is what the service needs of the rest.
+type Proxy interface {
+	Atlas() *atlas.Atlas
+	Command(c atlas.Command, timeout time.Duration) node.CommandResult
+	// Remnants and Scrub are those of node.Node. They report whether the core has answered.
+	Remnants() ([]node.Remnants, bool)
+	Scrub() (map[replica.GroupID]uint64, bool)
+}
+
+// Config is what a service runs with.
+type Config struct {
+	Self   object.ProxyID
+	Proxy  Proxy
+	Logs   *raftlog.Store
+	Feeds  *changefeed.Store
+	Within time.Duration
+	// Stamp is a file that is dated by the last scrub. Until there is one, that of Born counts.
+	Stamp, Born string
+	// Ask is transport.Asker.Ask, and Now the cluster's time.
+	Ask func(ctx context.Context, to object.ProxyID, question []byte) ([]byte, error)
+	Now func() object.Millis
+	Log *slog.Logger
+}
+
+// Service is one proxy's.
+type Service struct {
+	Config
+	// done is the ID of the last erasure that this run has done, with all before it.
+	done atomic.Uint64
+	// scrubbed is when the last scrub began, and restUntil when the next may.
+	scrubbed, restUntil time.Time
+}
+
+// Run works until its context ends.
+func (s *Service) Run(ctx context.Context) {
+	for _, path := range []string{s.Born, s.Stamp} {
+		if info, err := os.Stat(path); err == nil {
+			s.scrubbed = info.ModTime()
+		}
+	}
+	s.restUntil = time.Now().Add(shortestRest) // for the replicas to catch up
+	early := 1 - rand.Float64()/4              // so that proxies do not scrub together
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		a := s.Proxy.Atlas()
+		if time.Now().Before(s.restUntil) {
+			continue
+		}
+		ready := s.readyErasure(a)
+		if since := time.Since(s.scrubbed); ready == 0 && since >= 0 && since < time.Duration(early*float64(Period(s.Within, a.Settings.Receipts))) {
+			s.endErasures(ctx, a)
+		} else if err := s.scrub(ctx); err == nil {
+			s.done.Store(max(s.done.Load(), uint64(ready)))
+		} else if ctx.Err() == nil {
+			s.Log.Error("cannot rid the disk of deleted values", "error", err)
+		}
+	}
+}
+
+// Period is how often a proxy scrubs. It leaves time for a receipt to expire, and then for two scrubs.
+func Period(within, receipts time.Duration) time.Duration {
+	const lead = time.Duration(object.MaxLead) * time.Millisecond
+	return max((within-lead-receipts-receipts/10)/2, within/10)
+}
+
+// readyErasure returns the ID of the last erasure for which only a scrub is left to do, or 0.
+func (s *Service) readyErasure(a *atlas.Atlas) atlas.Version {
+	if uint64(a.LastErasure()) <= s.done.Load() || slices.ContainsFunc(a.Shelves, func(s atlas.Shelf) bool { return s.Recovering() }) {
+		return 0
+	}
+	expired, fed := s.Now()-object.Millis(a.Settings.Receipts.Milliseconds()), s.Feeds.Erased()
+	if s.Feeds.Idle() {
+		fed = a.Version
+	}
+	due := slices.DeleteFunc(slices.Clone(a.Erasures), func(e atlas.Erasure) bool { return uint64(e.ID) <= s.done.Load() || e.ID > fed || e.At > expired })
+	if len(due) == 0 {
+		return 0
+	}
+	defer s.rest(time.Now(), shortestRest/2)
+	replicas, answered := s.Proxy.Remnants()
+	runtimetune.BorrowProc()
+	defer runtimetune.ReturnProc()
+	// Where erasures keep coming, the newest are never ready.
+	clean := sort.Search(len(due), func(i int) bool {
+		return !answered || slices.ContainsFunc(replicas, func(r node.Remnants) bool { return !r.InTouch || r.MayHave(due[:i+1]) })
+	})
+	switch {
+	case clean == len(due):
+		return due[clean-1].ID
+	case due[clean].ID == due[0].ID:
+		return 0
+	}
+	return due[clean].ID - 1
+}
+
+// rest keeps the share of time for such work at a fifth.
+func (s *Service) rest(began time.Time, least time.Duration) {
+	s.restUntil = time.Now().Add(max(least, 4*time.Since(began)))
+}
+
+func (s *Service) scrub(ctx context.Context) error {
+	began := time.Now()
+	defer s.rest(began, shortestRest)
+	ctx, cancel := context.WithTimeout(ctx, scrubPatience)
+	defer cancel()
+	indexes, answered := s.Proxy.Scrub()
+	if !answered {
+		return errors.New("the proxy is stopping")
+	}
+	if err := s.Logs.Scrub(ctx, indexes); err != nil {
+		return err
+	}
+	s.scrubbed = began
+	s.Log.Info("rid the disk of deleted values", "ms", time.Since(began).Milliseconds())
+	return errors.Join(os.WriteFile(s.Stamp, nil, 0o600), os.Chtimes(s.Stamp, began, began))
+}

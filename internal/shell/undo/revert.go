@@ -1,0 +1,138 @@
+package undo
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/api/operations"
+)
+
+// keysAtOnce hides the round trips to far holders.
+const keysAtOnce = 128
+
+// Revert undoes the changes in a scope that meet all its conditions. Those that are zero are met by any.
+type Revert struct {
+	Scope
+	Until         time.Time
+	Module        string
+	ModuleVersion uint64
+	Operation     string
+	DryRun        bool
+}
+
+// Verdict is what becomes of a key, or would.
+type Verdict string
+
+// The verdicts.
+const (
+	Reverted     Verdict = "reverted"
+	AsBefore     Verdict = "as before"     // it has its old value already
+	ChangedSince Verdict = "changed since" // another change has come after the first that was to be undone
+	Erased       Verdict = "erased"        // its old value is gone
+)
+
+// Key is one key's share of a revert.
+type Key struct {
+	Key     string  `json:"key"`
+	Verdict Verdict `json:"verdict"`
+	// The Changes to undo have the versions from First to Last.
+	Changes int    `json:"changes"`
+	First   uint64 `json:"first_version"`
+	Last    uint64 `json:"last_version"`
+	// Value is the one before them, and nil if the key was absent.
+	Value json.RawMessage `json:"value,omitempty"`
+
+	erased  bool   // Value is not known
+	deleted bool   // by the last of them
+	other   uint64 // the version of the last change that is to stay
+}
+
+func (r *Revert) undoes(c *client.FeedChange) bool {
+	module, _, _ := strings.Cut(c.Procedure, ".")
+	return (r.Until.IsZero() || c.At.Before(r.Until)) && (r.Operation == "" || c.Operation == r.Operation) &&
+		(r.Module == "" || module == r.Module) && (r.ModuleVersion == 0 || c.ModuleVersion == r.ModuleVersion)
+}
+
+// note takes the key's changes in any order.
+func (k *Key) note(c *client.FeedChange, undone bool) {
+	if !undone {
+		k.other = max(k.other, c.Version)
+		return
+	}
+	k.Changes++
+	if k.First == 0 || c.Version < k.First {
+		k.First, k.Value, k.erased = c.Version, c.PreviousValue, c.Previous != 0 && c.PreviousValue == nil
+	}
+	if c.Version > k.Last {
+		k.Last, k.deleted = c.Version, c.Deleted
+	}
+}
+
+// Run returns the keys in order. After an error, those that it has not dealt with have no verdict.
+// It does nothing if the feed has a gap, in which other changes could hide.
+func (r *Revert) Run(ctx context.Context) ([]*Key, error) {
+	byName := map[string]*Key{}
+	gaps, err := r.each(ctx, func(c *client.FeedChange) {
+		if byName[c.Key] == nil {
+			byName[c.Key] = &Key{Key: c.Key}
+		}
+		byName[c.Key].note(c, r.undoes(c))
+	})
+	if err != nil {
+		return nil, err
+	} else if len(gaps) > 0 {
+		return nil, &client.GapError{Gaps: gaps}
+	}
+	maps.DeleteFunc(byName, func(_ string, k *Key) bool { return k.Changes == 0 })
+	keys := slices.SortedFunc(maps.Values(byName), func(a, b *Key) int { return strings.Compare(a.Key, b.Key) })
+	all, failed := errgroup.WithContext(ctx)
+	all.SetLimit(keysAtOnce)
+	for i := 0; i < len(keys) && failed.Err() == nil; i++ {
+		all.Go(func() (err error) {
+			if keys[i].Verdict, err = r.revert(ctx, keys[i]); err != nil {
+				return fmt.Errorf("%s: %w", keys[i].Key, err)
+			}
+			return nil
+		})
+	}
+	return keys, cmp.Or(all.Wait(), ctx.Err())
+}
+
+func (r *Revert) revert(ctx context.Context, k *Key) (Verdict, error) {
+	expected := k.Last
+	if k.deleted {
+		expected = 0
+	}
+	switch now, err := r.Cluster.Get(ctx, k.Key); {
+	case err != nil:
+		return "", err
+	case k.erased:
+		return Erased, nil
+	case bytes.Equal(operations.CanonicalJSON(now.Value), operations.CanonicalJSON(k.Value)):
+		return AsBefore, nil
+	case k.other > k.First || now.Version != expected:
+		return ChangedSince, nil
+	case r.DryRun:
+		return Reverted, nil
+	}
+	txn := client.Txn{If: map[string]uint64{k.Key: expected}, Put: map[string]any{k.Key: k.Value}}
+	if k.Value == nil {
+		txn.Put, txn.Delete = nil, []string{k.Key}
+	}
+	if _, err := r.Cluster.Txn(ctx, txn); client.OutcomeOf(err) == client.Rejected {
+		return ChangedSince, nil
+	} else if err != nil {
+		return "", err
+	}
+	return Reverted, nil
+}
