@@ -14,12 +14,18 @@ import (
 // extendedSince is the cluster version that has bundles, and the built-in functions of tools.go.
 const extendedSince format.Version = 2
 
+// program is one compiled file.
+type program struct {
+	*starlark.Program
+	syntax *syntax.File // instrumented and resolved; nil if the module is to have no shortcut
+}
+
 // compiler compiles the files of one module, each after those that it loads.
 type compiler struct {
 	predeclared starlark.StringDict
 	functions   int                        // in all files so far
 	exports     map[string]map[string]bool // by file
-	programs    []*starlark.Program
+	programs    []program
 	// novelty is the first thing that the first release lacks, with its place.
 	novelty string
 }
@@ -36,9 +42,12 @@ func compile(name, source string) (*compiler, error) {
 	if IsBundle(source) {
 		c.novelty = name + ": a module of several files"
 	}
-	for _, tree := range trees {
+	for i, tree := range trees {
 		if err := c.add(tree.File); err != nil {
 			return nil, err
+		}
+		if len(source) <= shortcutSource {
+			c.programs[i].syntax = tree.File
 		}
 	}
 	return c, nil
@@ -56,11 +65,11 @@ func (c *compiler) add(tree *syntax.File) (err error) {
 	}
 	// The resolver's search for a likely spelling of each undefined name is
 	// quadratic, so it is told that all names exist.
-	program, err := starlark.FileProgram(tree, func(string) bool { return true })
+	code, err := starlark.FileProgram(tree, func(string) bool { return true })
 	if err != nil {
 		return err
 	}
-	c.programs = append(c.programs, program)
+	c.programs = append(c.programs, program{Program: code})
 	c.exports[tree.Path] = map[string]bool{}
 	for _, global := range tree.Module.(*resolve.Module).Globals {
 		c.exports[tree.Path][global.First.Name] = !strings.HasPrefix(global.First.Name, hidden)
