@@ -30,7 +30,7 @@ func (p *processor) charge(a activity, cost time.Duration) time.Duration {
 }
 
 func (p *processor) clocks() fitness.Clocks {
-	return fitness.Clocks{Ran: func() time.Duration { return p.total }, Queued: func() time.Duration { return p.queued }}
+	return fitness.Clocks{Ran: func() time.Duration { return p.total }, Queued: func() time.Duration { return p.queued }, Cores: len(p.member.machine.cores)}
 }
 
 // take is machine.take, for work that the next round waits for.

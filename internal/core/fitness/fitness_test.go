@@ -135,7 +135,7 @@ func TestTheWorseTheLossTheSoonerItShows(t *testing.T) {
 	// showsAfter stops a proxy for some time in every 100 ms.
 	showsAfter := func(stopped time.Duration) (passed time.Duration) {
 		never := func() time.Duration { return 0 }
-		p := Processor{Clocks: Clocks{never, never}}
+		p := Processor{Clocks: Clocks{Ran: never, Queued: never}}
 		p.BeginRound(time.Minute, time.Minute)
 		for !p.Starved() && passed < time.Minute {
 			passed += 100 * ms

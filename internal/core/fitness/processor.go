@@ -28,6 +28,8 @@ type Clocks struct {
 	Ran func() time.Duration
 	// Queued is the time in which it was ready to run, and others had the processors. It is the dearer to read.
 	Queued func() time.Duration
+	// Cores is how many processors the process may use.
+	Cores int
 }
 
 // Processor tells why a proxy's rounds are late. Time spent running or queued is load, which
@@ -47,6 +49,7 @@ type Processor struct {
 	gapSquares float64       // the sum of those of the gaps between its readings
 	load       Load
 	delay      time.Duration
+	pacer      pacer
 }
 
 // BeginRound takes the time at which a round begins, and that at which it was due at the latest.
@@ -90,6 +93,7 @@ func (p *Processor) endWindow(now time.Duration) {
 	p.load = Load(100 * share)
 	// A message is the likelier to arrive in a gap, the longer that is.
 	p.delay = time.Duration(share * p.gapSquares / length)
+	p.pacer.endWindow(now-p.windowAt, p.ran, p.queued, p.Clocks.Cores)
 	p.windowAt = now
 	p.busyBefore = busy
 	p.gapSquares = 0
@@ -110,6 +114,9 @@ func (p *Processor) Pace() time.Duration {
 	part := min(2*float64(max(p.load, pacedFrom)-pacedFrom)/float64(100-pacedFrom), 1)
 	return min(time.Duration(part*float64(p.delay)), 2*grain).Truncate(time.Millisecond)
 }
+
+// Gap is the least time from the beginning of one round to that of the next, unless work is waiting.
+func (p *Processor) Gap() time.Duration { return p.pacer.gap() }
 
 // Full reports whether the proxy has no time for another shelf.
 func (p *Processor) Full() bool { return p.delay >= FullAt }

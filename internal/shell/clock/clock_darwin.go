@@ -82,3 +82,6 @@ func (*RunQueue) Read() time.Duration { return 0 }
 
 // Close does nothing.
 func (*RunQueue) Close() {}
+
+// HoldUntil sleeps until a time on Mono. Here other goroutines run meanwhile.
+func HoldUntil(due time.Duration) { time.Sleep(due - Mono()) }

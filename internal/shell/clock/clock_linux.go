@@ -103,3 +103,9 @@ func (s Sleeper) Close() {
 	s.alarm.Close()
 	_ = s.alarm.file.Close()
 }
+
+// HoldUntil sleeps until a time on Mono, or a signal, without giving Go's processor to any other goroutine.
+func HoldUntil(due time.Duration) {
+	at := unix.NsecToTimespec(int64(due))
+	_, _, _ = unix.RawSyscall6(unix.SYS_CLOCK_NANOSLEEP, unix.CLOCK_BOOTTIME, unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&at)), 0, 0, 0)
+}

@@ -73,6 +73,11 @@ func adjust(change func()) {
 	}
 }
 
+var cores = runtime.GOMAXPROCS(0) // before any tuning
+
+// Cores is how many the machine, or its container, gives the process.
+func Cores() int { return cores }
+
 // Processors is the most that the process may use.
 func Processors() int {
 	processors.Lock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,10 +23,10 @@ import (
 
 // puppet is a core that does only what a test tells it in a call.
 type puppet struct {
-	now      node.Clock
-	received int
-	wake     time.Duration
-	woken    chan struct{}
+	now       node.Clock
+	received  int
+	wake, gap time.Duration
+	woken     chan struct{}
 }
 
 func (p *puppet) Begin(now node.Clock) {
@@ -36,7 +37,7 @@ func (p *puppet) Begin(now node.Clock) {
 }
 func (p *puppet) Receive(object.ProxyID, wire.Message) { p.received++ }
 func (p *puppet) Synced(uint64)                        {}
-func (p *puppet) Finish() *node.Output                 { return &node.Output{Wake: p.wake} }
+func (p *puppet) Finish() *node.Output                 { return &node.Output{Wake: p.wake, Gap: p.gap} }
 
 func startLoop(t *testing.T) (*loop, *puppet) {
 	p := &puppet{wake: math.MaxInt64, woken: make(chan struct{}, 1)}
@@ -200,23 +201,16 @@ func TestJoiningGetsPastDeadAndSilentSeedsButNotARefusal(t *testing.T) {
 	})
 }
 
-func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
-	for every, want := range map[time.Duration]time.Duration{1400 * time.Microsecond: 0, 100 * time.Microsecond: 4 * time.Millisecond} {
-		var p Pacer
-		var gap time.Duration
-		for now := every; now < time.Second; now += every {
-			gap = p.Gap(now, 1)
-		}
-		if gap != want || p.Gap(2*time.Second, 1) != 0 {
-			t.Errorf("a request every %v gave a gap of %v", every, gap)
-		}
-	}
+func TestSpacingRoundsDoesNotLoseTheCoresAlarm(t *testing.T) {
+	t.Run("on several processors", spaceRounds)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	t.Run("on one", spaceRounds)
 }
 
-func TestSpacingRoundsDoesNotLoseTheCoresAlarm(t *testing.T) {
+func spaceRounds(t *testing.T) {
 	l, p := startLoop(t)
 	for range 1000 {
-		l.enqueue(func() { p.wake = p.now.Mono + 20*time.Millisecond }, unlimited)
+		l.enqueue(func() { p.wake, p.gap = p.now.Mono+20*time.Millisecond, 4*time.Millisecond }, unlimited)
 	}
 	select {
 	case <-p.woken:

@@ -1,0 +1,32 @@
+package fitness
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
+	for name, c := range map[string]struct {
+		ran, queued time.Duration // in each 100
+		cores       int
+		want        time.Duration
+	}{
+		"the usual load":       {30, 10, 1, 0},
+		"one busy core of one": {90, 0, 1, longestGap},
+		"one busy core of two": {90, 0, 2, 0},
+		"two busy of many":     {180, 0, 32, longestGap},
+		"a crowded machine":    {15, 85, 2, longestGap},
+	} {
+		var p pacer
+		const windows = 20
+		for i := range time.Duration(windows + 1) {
+			p.endWindow(100, i*c.ran, i*c.queued, c.cores)
+		}
+		if p.gap() != c.want {
+			t.Errorf("%s: a gap of %v", name, p.gap())
+		}
+		if p.endWindow(100, windows*c.ran, windows*c.queued, c.cores); p.gap() != 0 {
+			t.Errorf("%s: a gap of %v after an idle window", name, p.gap())
+		}
+	}
+}
