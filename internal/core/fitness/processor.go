@@ -30,6 +30,8 @@ type Clocks struct {
 	Queued func() time.Duration
 	// Cores is how many processors the process may use.
 	Cores int
+	// Aside, if set, is the part of both that went to work on processors of its own, such as a crowd's handshakes. That is no load, since it delays no round.
+	Aside func() time.Duration
 }
 
 // Processor tells why a proxy's rounds are late. Time spent running or queued is load, which
@@ -89,7 +91,10 @@ func (p *Processor) lose(lost, passed time.Duration) {
 
 func (p *Processor) endWindow(now time.Duration) {
 	length, busy := float64(now-p.windowAt), p.ran+p.queued
-	share := min(float64(busy-p.busyBefore)/length, 1)
+	if p.Clocks.Aside != nil {
+		busy -= p.Clocks.Aside()
+	}
+	share := min(max(float64(busy-p.busyBefore)/length, 0), 1)
 	p.load = Load(100 * share)
 	// A message is the likelier to arrive in a gap, the longer that is.
 	p.delay = time.Duration(share * p.gapSquares / length)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
@@ -174,11 +175,19 @@ func (t *Throttle) meter(cost time.Duration, now time.Time) {
 		t.spent, t.spentSince = 0, now
 	}
 	t.spent += cost
+	if t.borrowing {
+		workAside.Add(int64(cost))
+	}
 	if !t.borrowing && t.spent >= busyWork && t.mayBorrow {
 		t.borrowing = true
 		go t.borrow()
 	}
 }
+
+var workAside atomic.Int64
+
+// WorkAside is how much work the throttles of this process have let through on borrowed processors.
+func WorkAside() time.Duration { return time.Duration(workAside.Load()) }
 
 // borrow gives out the whole share, on processors of its own, for as long as there is much work.
 func (t *Throttle) borrow() {
