@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -120,8 +121,18 @@ func sendFlood(t *testing.T, victim *dev.Process) (wait func() (sent int64)) {
 }
 
 // withstands holds a flood of osaka-1 to the marks of `fletch-lab attack`: no election, no failed operation
-// of the neighbour's, and a p99 within 100 ms of what it was. It adds that of SECURITY.md: the flood does not get a whole processor.
+// of the neighbour's, and a p99 within 100 ms of what it was. It adds that of SECURITY.md: the flood gets little more than its share of the cores.
+// That is half of one, unless it makes new connections at the clients' port.
 func withstands(t *testing.T, secure bool, flood func(ctx context.Context, victim floodTarget) (sent int64)) {
+	withstandsWithin(t, 0.5, secure, flood)
+}
+
+// arrivalsShare is that of new connections on this machine, as docs/operations.md states it.
+func arrivalsShare() float64 {
+	return []float64{0.5, 0.5, 4. / 3, 2, 8. / 3, 10. / 3, 4}[min(runtime.GOMAXPROCS(0), 7)-1]
+}
+
+func withstandsWithin(t *testing.T, share float64, secure bool, flood func(ctx context.Context, victim floodTarget) (sent int64)) {
 	if clients, peers, sends := strings.Cut(os.Getenv(floodVariable), " "); sends {
 		ctx, cancel := context.WithTimeout(t.Context(), floodTime)
 		defer cancel()
@@ -169,7 +180,7 @@ func withstands(t *testing.T, secure bool, flood func(ctx context.Context, victi
 	if throttled := after["throttled"] - before["throttled"]; throttled < 100 && sent < 500 {
 		t.Errorf("the flood was too weak to show anything: it waited %d times for the throttle", throttled)
 	}
-	if elections > 0 || flooded.failed+shared.failed > 0 || max(flooded.at(.99), shared.at(.99)) > alone.at(.99)+100*time.Millisecond || cores > 0.9 {
+	if elections > 0 || flooded.failed+shared.failed > 0 || max(flooded.at(.99), shared.at(.99)) > alone.at(.99)+100*time.Millisecond || cores > share+0.4 {
 		t.Error("a stranger without any token has taken the proxy from its clients")
 	}
 }
@@ -223,7 +234,7 @@ func TestStrangersHandshakesAtThePeerPortLeaveAProxyToItsClients(t *testing.T) {
 
 func TestStrangersHandshakesOnADearCurveLeaveAProxyToItsClients(t *testing.T) {
 	hello := clientHello(t, tls.CurveP521)
-	withstands(t, true, func(ctx context.Context, victim floodTarget) int64 {
+	withstandsWithin(t, arrivalsShare(), true, func(ctx context.Context, victim floodTarget) int64 {
 		return repeatHello(ctx, victim.clients, hello)
 	})
 }
@@ -231,7 +242,7 @@ func TestStrangersHandshakesOnADearCurveLeaveAProxyToItsClients(t *testing.T) {
 // The control for the test above.
 func TestStrangersHandshakesOnTheUsualCurveLeaveAProxyToItsClients(t *testing.T) {
 	hello := clientHello(t, tls.X25519)
-	withstands(t, true, func(ctx context.Context, victim floodTarget) int64 {
+	withstandsWithin(t, arrivalsShare(), true, func(ctx context.Context, victim floodTarget) int64 {
 		return repeatHello(ctx, victim.clients, hello)
 	})
 }
@@ -278,7 +289,7 @@ func TestAWholeConsoleFileLeavesAProxyToItsClients(t *testing.T) {
 
 // Each connection is reset as soon as it is made.
 func TestSilentConnectionsLeaveAProxyToItsClients(t *testing.T) {
-	withstands(t, false, func(ctx context.Context, victim floodTarget) int64 {
+	withstandsWithin(t, arrivalsShare(), false, func(ctx context.Context, victim floodTarget) int64 {
 		var sent atomic.Int64
 		var senders sync.WaitGroup
 		for range 64 {
