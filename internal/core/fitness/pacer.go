@@ -24,7 +24,7 @@ type pacer struct {
 // endWindow takes the totals so far. It averages over a few windows, so that a garbage collection alone opens no gap.
 func (p *pacer) endWindow(length, ran, queued time.Duration, cores int) {
 	total := ran/time.Duration(min(max(cores, 1), usefulCores)) + queued
-	p.strain += (min(float64(total-p.before)/float64(length), 1) - p.strain) / 2
+	p.strain += (min(float64(max(total-p.before, 0))/float64(length), 1) - p.strain) / 2
 	p.before = total
 }
 

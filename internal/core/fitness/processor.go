@@ -90,15 +90,16 @@ func (p *Processor) lose(lost, passed time.Duration) {
 }
 
 func (p *Processor) endWindow(now time.Duration) {
-	length, busy := float64(now-p.windowAt), p.ran+p.queued
+	ran := p.ran
 	if p.Clocks.Aside != nil {
-		busy -= p.Clocks.Aside()
+		ran -= p.Clocks.Aside()
 	}
+	length, busy := float64(now-p.windowAt), ran+p.queued
 	share := min(max(float64(busy-p.busyBefore)/length, 0), 1)
 	p.load = Load(100 * share)
 	// A message is the likelier to arrive in a gap, the longer that is.
 	p.delay = time.Duration(share * p.gapSquares / length)
-	p.pacer.endWindow(now-p.windowAt, p.ran, p.queued, p.Clocks.Cores)
+	p.pacer.endWindow(now-p.windowAt, ran, p.queued, p.Clocks.Cores)
 	p.windowAt = now
 	p.busyBefore = busy
 	p.gapSquares = 0
