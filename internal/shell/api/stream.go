@@ -16,7 +16,8 @@ const (
 	// writeBytes is the most that one write has, and so the most that a connection keeps.
 	writeBytes = 8 << 10
 	// turnBytes is about the most that a stream is sent before the next has its turn.
-	turnBytes = 64 << 10
+	// One with many keys may have keyTurnBytes for each, or it would never be told all, and get no heartbeat.
+	turnBytes, keyTurnBytes = 64 << 10, 1 << 10
 )
 
 // stream is one watcher's connection. It has no goroutine and no queue: its cursors say
@@ -88,7 +89,7 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 			return false, err
 		}
 	}
-	for sent := 0; sent < turnBytes; {
+	for sent := 0; sent < max(turnBytes, keyTurnBytes*len(s.keys)); {
 		b := s.fill(scratch[:0], now, count)
 		if len(b) > 0 {
 			count.writes++
