@@ -55,6 +55,7 @@ func (d rng) traffic(w *workload.Workload) workload.Phase {
 		onlookers.Event = p.Sales[0].Event
 		onlookers.Mix = workload.Mix{workload.ReadBlock: 55, workload.ReadPrice: 45}
 		onlookers.Watchers = int(onlookers.Rate / 2)
+		onlookers.WatchAll, onlookers.Visitors = onlookers.Watchers%2 == 0, math.Round(onlookers.Rate/200) // no draw, so that seeds keep their other traffic
 		p.Sales = append(p.Sales, onlookers)
 	}
 	return p
