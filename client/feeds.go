@@ -1,12 +1,17 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -73,18 +78,18 @@ type FeedChange struct {
 	Version  uint64 `json:"version"`
 	Previous uint64 `json:"previous"`
 	// Value is nil if the key was Deleted, or if the value has been Erased since.
-	Value   json.RawMessage `json:"value,omitempty"`
-	Deleted bool            `json:"deleted,omitempty"`
-	Erased  bool            `json:"erased,omitempty"`
+	Value   json.RawMessage `json:"value,omitzero"`
+	Deleted bool            `json:"deleted,omitzero"`
+	Erased  bool            `json:"erased,omitzero"`
 	// PreviousValue is there if it was asked for, unless the key was absent or that value has been erased.
-	PreviousValue json.RawMessage `json:"previous_value,omitempty"`
+	PreviousValue json.RawMessage `json:"previous_value,omitzero"`
 	// Operation is the ID of what made the change, and Parts counts its changes that this consumer gets.
-	Operation string    `json:"operation,omitempty"`
-	Parts     int       `json:"parts,omitempty"`
+	Operation string    `json:"operation,omitzero"`
+	Parts     int       `json:"parts,omitzero"`
 	At        time.Time `json:"at,omitzero"`
 	// Procedure and ModuleVersion are set if the operation was a call.
-	Procedure     string `json:"procedure,omitempty"`
-	ModuleVersion uint64 `json:"module_version,omitempty"`
+	Procedure     string `json:"procedure,omitzero"`
+	ModuleVersion uint64 `json:"module_version,omitzero"`
 }
 
 // FeedGap stands for changes that a consumer will not get.
@@ -127,55 +132,79 @@ func (c *Client) RemoveFeed(ctx context.Context, name string) error {
 }
 
 // ReadFeed reads one page.
-func (c *Client) ReadFeed(ctx context.Context, name string, read FeedRead) (page FeedPage, err error) {
+func (c *Client) ReadFeed(ctx context.Context, name string, read FeedRead) (FeedPage, error) {
+	_, whole := c.fetchPage(ctx, name, read)
+	return whole()
+}
+
+// fetchPage returns a page's cursor as soon as it has come, and decodes the rest in the background, which takes longer.
+// There is no cursor after an error, or in a snapshot: to ask for what follows one ends it, so its last page could not be read again.
+func (c *Client) fetchPage(ctx context.Context, name string, read FeedRead) (cursor string, whole func() (FeedPage, error)) {
 	if read.Cursor != "" {
 		read.FeedStart = FeedStart{}
 	}
 	body, _ := json.Marshal(read) // only strings and numbers
-	err = c.do(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, &page)
-	return page, err
+	var text []byte
+	err := c.do(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, (*verbatim)(&text))
+	whole = sync.OnceValues(func() (page FeedPage, _ error) {
+		if err != nil {
+			return page, err
+		}
+		if err := json.Unmarshal(text, &page); err != nil || page.Cursor == "" {
+			return FeedPage{}, failure(Refused, errors.Join(errors.New("the answer is no page of a feed"), err))
+		}
+		return page, nil
+	})
+	go func() { _, _ = whole() }()
+	var head FeedPage
+	if before, _, _ := bytes.Cut(text, []byte(`,"changes":[`)); json.Unmarshal(append(slices.Clip(before), '}'), &head) != nil || head.Snapshot {
+		return "", whole
+	}
+	return head.Cursor, whole
 }
 
-// FollowFeed yields a feed's pages for ever, and at least an empty one every few seconds. It reads the next while its caller works on one.
+// FollowFeed yields a feed's pages for ever, and at least an empty one every few seconds. It reads up to two ahead of its caller.
 //
 // A page with gaps comes with a *GapError, and the caller may go on after that. Any other error is the last thing yielded.
 func (c *Client) FollowFeed(ctx context.Context, name string, read FeedRead) iter.Seq2[FeedPage, error] {
-	type fetched struct {
-		page FeedPage
-		err  error
-	}
-	if read.WaitMs == 0 {
-		read.WaitMs = 2000
-	}
+	read.WaitMs = cmp.Or(read.WaitMs, 2000)
 	return func(yield func(FeedPage, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		next := make(chan fetched, 1)
-		fetch := func(cursor string) {
-			read := read
-			read.Cursor = cursor
-			page, err := c.ReadFeed(ctx, name, read)
-			next <- fetched{page, err}
-		}
-		for fetch(read.Cursor); ; {
-			got := <-next
-			if got.err != nil {
-				yield(FeedPage{}, got.err)
-				return
-			}
-			if len(got.page.Gaps) > 0 {
-				got.err = &GapError{got.page.Gaps}
-			}
-			// To ask for what follows a snapshot ends that, so its last page could not be read again.
-			if !got.page.Snapshot {
-				go fetch(got.page.Cursor)
-			}
-			if !yield(got.page, got.err) {
-				return
-			}
-			if got.page.Snapshot {
-				fetch(got.page.Cursor)
+		for read := read; ctx.Err() == nil; {
+			for whole := range c.readAhead(ctx, name, read) {
+				page, err := whole()
+				if err != nil {
+					yield(page, err)
+					return
+				}
+				if len(page.Gaps) > 0 {
+					err = &GapError{page.Gaps}
+				}
+				if !yield(page, err) {
+					return
+				}
+				read.Cursor = page.Cursor
 			}
 		}
+		yield(FeedPage{}, failure(Refused, ctx.Err()))
 	}
+}
+
+// readAhead fetches pages for as long as fetchPage has a cursor.
+func (c *Client) readAhead(ctx context.Context, name string, read FeedRead) <-chan func() (FeedPage, error) {
+	pages := make(chan func() (FeedPage, error), 1)
+	go func() {
+		defer close(pages)
+		for more := true; more; more = read.Cursor != "" {
+			var whole func() (FeedPage, error)
+			read.Cursor, whole = c.fetchPage(ctx, name, read)
+			select {
+			case pages <- whole:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return pages
 }

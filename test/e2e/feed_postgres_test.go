@@ -12,6 +12,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/follow"
 )
 
 // postgres starts a server that has only a socket in a folder of its own, and returns its URL.
@@ -61,4 +65,45 @@ func TestATableEqualsABackupAfterARoughDay(t *testing.T) {
 		t.Errorf("the lab ends with %v", err)
 	}
 	t.Logf("%s", output)
+}
+
+func TestATableTakesChangesInAnyOrder(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	open := func() *follow.Table {
+		table, err := follow.ToPostgres(url, "public.orders", "the test", time.Hour)
+		check(t, err)
+		t.Cleanup(func() { _ = table.Close() })
+		_, err = table.Resume(t.Context())
+		check(t, err)
+		return table
+	}
+	table, pages := open(), 0
+	// keep takes changes like a3=5 and b4=, which is a delete.
+	keep := func(step follow.Step, changes, want string) {
+		t.Helper()
+		pages++
+		step.Cursor = strconv.Itoa(pages)
+		for _, c := range strings.Fields(changes) {
+			step.Changes = append(step.Changes, client.FeedChange{Key: c[:1], Version: uint64(c[1] - '0'), Value: append([]byte(nil), c[3:]...)})
+		}
+		check(t, table.Keep(t.Context(), step))
+		rows, err := exec.Command("psql", url, "-Atc", "SELECT string_agg(key || version || '=' || value, ' ' ORDER BY key) FROM orders").CombinedOutput()
+		if got := strings.TrimSpace(string(rows)); err != nil || got != want {
+			t.Fatalf("after %s the table has %s, and not %s: %v", changes, got, want, err)
+		}
+	}
+	snapshot := follow.Step{FeedPage: client.FeedPage{Snapshot: true}, BeginsSnapshot: true}
+	keep(snapshot, "z1=1", "")
+	keep(snapshot, `a1=1 b1="\u0000"`, "")
+	keep(follow.Step{}, "c3=3 c2=2 a5=", `b1="\u0000" c3=3`)
+	keep(follow.Step{}, "a4=4 c1= b2= b3=1e999999", "b3=1e999999 c3=3")
+	keep(follow.Step{}, "a6=6", "a6=6 b3=1e999999 c3=3")
+	keep(snapshot, "a2=2", "a6=6 b3=1e999999 c3=3")
+	first := table
+	table = open()
+	keep(follow.Step{}, "", "a2=2")
+	if err := first.Keep(t.Context(), follow.Step{}); err == nil || !strings.Contains(err.Error(), "another follower") {
+		t.Errorf("a second follower gets %v", err)
+	}
 }

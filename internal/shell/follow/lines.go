@@ -3,14 +3,16 @@ package follow
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sys/unix"
 
+	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 	"github.com/halden-market/fletch/internal/shell/statefile"
 )
 
@@ -120,10 +122,9 @@ func (l *Lines) write(step *Step) error {
 		lines = append(lines, &step.Changes[i])
 	}
 	out := bufio.NewWriterSize(l.out, 256<<10)
-	encoder := json.NewEncoder(out)
-	encoder.SetEscapeHTML(false)
+	encoder := jsontext.NewEncoder(out, jsonl.Verbatim)
 	for _, line := range lines {
-		if err := encoder.Encode(line); err != nil {
+		if err := json.MarshalEncode(encoder, line); err != nil {
 			return err
 		}
 	}

@@ -20,16 +20,16 @@ const (
 // an error, and it ends once it has yielded all that was acknowledged before it began.
 func Pages(ctx context.Context, c *client.Client, feed string, read client.FeedRead, untilCaughtUp bool, note func(string, ...any)) iter.Seq2[client.FeedPage, error] {
 	if untilCaughtUp {
-		read.FromLeaders, read.WaitMs = true, commitNews.Milliseconds()/2
+		read.FromLeaders, read.WaitMs = true, commitNews.Milliseconds()/4
 	}
 	return func(yield func(client.FeedPage, error) bool) {
 		began, reached := time.Now(), time.Now()
-		lateEnough := 0 // pages. The first two may have been asked for earlier
+		lateEnough := 0 // pages. The first three may have been asked for earlier
 		for page, err := range c.FollowFeed(ctx, feed, read) {
 			if time.Since(began) > commitNews {
 				lateEnough++
 			}
-			if !yield(page, err) || untilCaughtUp && page.CaughtUp && lateEnough > 2 {
+			if !yield(page, err) || untilCaughtUp && page.CaughtUp && lateEnough > 3 {
 				return
 			}
 			switch stuck := fmt.Errorf("shelves %v cannot be read, so their changes wait", page.UnreachedShelves); {
