@@ -19,6 +19,8 @@ The same case now peaks at 471 MiB, and no write is refused.
 One caller's flood also delays the others' moves of large objects. The effect on the workloads was not measured.
 
 **What failed.** Four times the rate left 617 MiB, and writes were still refused.
+We also let the taker treat large parcels as lost if they came faster than an eighth of its spare memory a second. The story's first 2 s then passed, but only those.
+All 224 objects had left their givers, and arrived in no useful order. So in 10 s no operation finished, and the taker still came to 105%.
 
 **What is open.** The bound is each giver's, so many givers can still fill one taker before they hear that it is full: `TestManyGiversDoNotFillOneTaker`.
 With 12 proxies, 3 replicas and `pull`, the peak fell from 673 to 514 MiB, and four proxies refused writes for some seconds. Values of up to 4 KiB have no bound.
