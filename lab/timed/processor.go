@@ -14,6 +14,7 @@ type processor struct {
 	factor float64 // on all costs
 
 	total         time.Duration // charged so far
+	aside         time.Duration // the part of that for watchers, on a borrowed processor
 	queued        time.Duration // for which its rounds have waited for a core
 	loop, shell   time.Duration // owed
 	ranAt, freeAt time.Duration // the last round's start and end
@@ -30,7 +31,10 @@ func (p *processor) charge(a activity, cost time.Duration) time.Duration {
 }
 
 func (p *processor) clocks() fitness.Clocks {
-	return fitness.Clocks{Ran: func() time.Duration { return p.total }, Queued: func() time.Duration { return p.queued }, Cores: len(p.member.machine.cores)}
+	return fitness.Clocks{
+		Ran: func() time.Duration { return p.total }, Queued: func() time.Duration { return p.queued },
+		Aside: func() time.Duration { return p.aside }, Cores: len(p.member.machine.cores),
+	}
 }
 
 // take is machine.take, for work that the next round waits for.

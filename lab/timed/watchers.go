@@ -148,7 +148,9 @@ func (s *streams) accept(w *watcher) {
 	cost := httpCost + time.Duration(len(w.Keys))*watchKeyCost
 	p.processor.inShell(inWatchers, cost)
 	if w.weight > 1 { // the others would come one by one, and not hold up a round together
-		p.processor.inBackground(inWatchers, time.Duration(w.weight-1)*cost, p.region.now)
+		cost *= time.Duration(w.weight - 1)
+		p.processor.aside += cost
+		p.processor.inBackground(inWatchers, cost, p.region.now)
 	}
 	w.heardAt = p.region.now
 	w.doubtsAt = 0
@@ -233,6 +235,7 @@ func (s *streams) charge(work time.Duration) time.Duration {
 	switch {
 	case work == 0:
 	case s.borrows:
+		p.processor.aside += work
 		return p.processor.inBackground(inWatchers, work, p.region.now)
 	default:
 		p.processor.inShell(inWatchers, work)
