@@ -56,10 +56,11 @@ const stadiumPage = `<link rel="icon" href="data:,"><script type="module">
 	}
 </script>`
 
-// stadium is a cluster with one event, and a site whose pages use only its first proxy.
+// stadium is a cluster with one event, and a site whose pages use only one of its proxies.
 type stadium struct {
 	t      *testing.T
 	url    string
+	proxy  *dev.Process
 	office *client.Client
 	keys   []string
 }
@@ -70,7 +71,7 @@ func openStadium(t *testing.T) *stadium {
 	})
 	check(t, err)
 	t.Cleanup(cluster.Stop)
-	proxy := cluster.Process("seoul-1").URL
+	proxy := cluster.Process("seoul-1")
 	login, err := issuer.NewKey("ES256")
 	check(t, err)
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -82,11 +83,11 @@ func openStadium(t *testing.T) *stadium {
 			_, _ = io.WriteString(w, token)
 		default:
 			w.Header().Set("Content-Type", "text/html")
-			fmt.Fprintf(w, stadiumPage, proxy, stadiumBlocks)
+			fmt.Fprintf(w, stadiumPage, proxy.URL, stadiumBlocks)
 		}
 	}))
 	t.Cleanup(site.Close)
-	s := &stadium{t: t, url: site.URL}
+	s := &stadium{t: t, url: site.URL, proxy: proxy}
 	s.office, err = client.New(client.Config{URLs: []string{cluster.Process("osaka-1").URL}, Token: cluster.Token})
 	check(t, err)
 	t.Cleanup(s.office.Close)
@@ -193,6 +194,13 @@ func TestTenTabsEachWatchAStadiumAndBuy(t *testing.T) {
 		for i, b := range tabs {
 			b.await("buy()")
 			b.await(fmt.Sprint("values['cart/7@osaka'].orders == ", i+1))
+		}
+	})
+	step("pausing their proxy", func() {
+		s.proxy.Pause()
+		defer s.proxy.Resume()
+		for _, b := range tabs {
+			b.await("stale.size == Object.keys(values).length")
 		}
 	})
 	step("a watch that is refused", func() {

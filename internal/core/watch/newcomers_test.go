@@ -2,9 +2,11 @@ package watch_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -63,5 +65,23 @@ func TestAPublishedStateIsNoFirstOneOnceItsPermitHasEnded(t *testing.T) {
 		}
 		answers.End()
 		shows(s, 2*time.Second, key, "0", w)
+	})
+}
+
+func TestFeedsLeaveANewHolderToTheTree(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		streams := watchEverywhere(s, key)
+		s.Advance(3 * time.Second)
+		votes := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == replica.GroupID(s.Shelf("osaka-2")) })
+		s.Machine("osaka-2").Crash()
+		s.Advance(1500 * time.Millisecond)
+		votes.End()
+		s.MustPut("tokyo-2", key, "1")
+		reads := story.Watch(s, farRead)
+		shows(s, time.Second, key, "1", slices.DeleteFunc(streams, func(w *sim.Stream) bool { return w.Ended })...)
+		if reads.Any() {
+			t.Errorf("it got %d reads from afar", len(reads.Seen))
+		}
 	})
 }
