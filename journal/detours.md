@@ -25,5 +25,5 @@ The detour reordered appends, Raft took each gap for a loss, and it sent up to 6
 So a link is broken only after 500 ms of silence, or if the other end is searching too. A relay is still bypassed at once, since no appends go through relays.
 
 ## Limits
-Snapshots, and the questions of `fletch status`, use connections of their own, which take no detour. A frame takes one detour at most, so a pair that only a chain of broken pairs connects stays apart.
+Snapshots and questions have connections of their own, which go through a tunnel at the detour's first proxy. That fails if this proxy cannot dial the target itself. A frame takes one detour at most, so a pair that only a chain of broken pairs connects stays apart.
 The simulator only imitates detours (`Cluster.Break`), since it does not run the transport.

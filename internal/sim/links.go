@@ -30,8 +30,9 @@ const (
 // links is the state of the ways between machines.
 type links struct {
 	Links
-	free   map[[2]int]time.Duration // when each way's queue will be empty
-	broken []*brokenPair
+	free    map[[2]int]time.Duration // when each way's queue will be empty
+	longest time.Duration            // of those queues, so far
+	broken  []*brokenPair
 }
 
 type brokenPair struct {
@@ -44,6 +45,9 @@ func (c *Cluster) SetLinks(l Links) {
 	c.tracef("links %s", brief(l))
 	c.links.Links, c.links.free = l, map[[2]int]time.Duration{}
 }
+
+// LongestQueue is the longest that any link's queue has been.
+func (c *Cluster) LongestQueue() time.Duration { return c.links.longest }
 
 // queueing is how much longer a message takes for its link's speed, queue and loss.
 func (c *Cluster) queueing(from, to *Machine, m wire.Message) (wait time.Duration) {
@@ -58,6 +62,7 @@ func (c *Cluster) queueing(from, to *Machine, m wire.Message) (wait time.Duratio
 	}
 	l.free[way] = max(l.free[way], c.now) + own
 	wait = l.free[way] - c.now
+	l.longest = max(l.longest, wait)
 	if bytes <= packetBytes {
 		wait = min(wait, l.Buffer)
 	}
@@ -95,7 +100,7 @@ func (c *Cluster) arrival(from *process, to *Machine, m wire.Message) (at time.D
 		return c.now + hop(from.machine, to), true
 	}
 	via := c.detour(from.machine, to)
-	if via == nil || from.atlas.Format.InUse < 2 || wire.Bulky(m) {
+	if via == nil || from.atlas.Format.InUse < 2 {
 		return 0, false
 	}
 	return max(c.now, broken.since+detourAfter) + hop(from.machine, via) + hop(via, to), true

@@ -100,8 +100,8 @@ func TestAFollowersBacklogHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
 		for end := s.Now() + 8*time.Second; s.Now() < end; s.Advance(50 * time.Millisecond) {
 			longest = max(longest, write())
 		}
-		if sent < 9<<20 || longest > 300*time.Millisecond {
-			t.Errorf("the follower was sent %d bytes, and a write waited %v", sent, longest)
+		if sent < 9<<20 || max(longest, s.LongestQueue()) > 300*time.Millisecond {
+			t.Errorf("the follower was sent %d bytes, a write waited %v, and a queue grew to %v", sent, longest, s.LongestQueue())
 		}
 		s.MustSettle()
 	})

@@ -108,3 +108,24 @@ func TestARetiringShelfGivesNoMoreObjectsThanItHasRoomForForwards(t *testing.T) 
 		t.Errorf("with room for %d forwards it gives %d objects", room, given)
 	}
 }
+
+func TestARetiringShelfWaitsForItsSuccessorsFollowers(t *testing.T) {
+	r := lead(crowded(t, 5000, 0), 1)
+	r.env.View.Format.InUse = wire.FlushSince
+	self := r.env.View.Shelf(here)
+	self.State, self.Successor = atlas.Retiring, halfway
+	step := func() (given int) {
+		before := r.Draft.Objects.Len()
+		r.maintenance.retire()
+		r.commitAll()
+		return before - r.Draft.Objects.Len()
+	}
+	first := step()
+	r.Receive(&wire.Taken{Giver: here, Taker: halfway, Number: 1})
+	afterTake := step()
+	flush := sent[*wire.Flush](r)[0]
+	r.Receive(&wire.Flushed{From: halfway, To: here, Term: flush.Term, Step: flush.Step})
+	if afterFlush := step(); first == 0 || afterTake > 0 || afterFlush == 0 {
+		t.Errorf("it gives %d objects, %d once those are taken, and %d once they are flushed", first, afterTake, afterFlush)
+	}
+}

@@ -12,12 +12,12 @@ import (
 // backlog paces the appends for a follower that is catching up while others make the quorum. Raft
 // would send megabytes at once, on the link that the heartbeats and commits of other groups use.
 //
-// It only delays and regroups appends. Whatever the link's delay, the follower is also sent as
-// much as the log grows by, so it is never further behind for being paced.
+// It only delays and regroups appends. Whatever the link's delay, the follower is sent half as much again
+// as the log grows by, so that it catches up even behind a queue that others keep full.
 type backlog struct {
 	waiting *Message // one append, of all the entries that wait; nil if none do
 	steps   flow.Steps
-	credit  int // bytes that the log has grown by since entries were last sent
+	credit  int // bytes that may be sent for the growth of the log
 }
 
 // sendAppend sends an append of Raft's, or adds it to its follower's backlog.
@@ -90,7 +90,7 @@ func (b *backlog) cut(size int) (front *Message, bytes int) {
 func (l *leadership) creditBacklogs(bytes int) {
 	for _, f := range l.followers {
 		if f.backlog.waiting != nil {
-			f.backlog.credit += bytes
+			f.backlog.credit += bytes * 3 / 2
 		}
 	}
 }

@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 )
@@ -126,4 +128,20 @@ func TestWhatADoubtedRelayHasNotConfirmedGoesAnotherWay(t *testing.T) {
 	if len(again) != 1 || again[0].Message.(*replica.Message).Index != 1 || len(table.peer(4).conn.unconfirmed.frames) == 0 {
 		t.Errorf("these were sent again: %v", again)
 	}
+}
+
+func TestSnapshotsAndQuestionsGoAroundABrokenPair(t *testing.T) {
+	t.Parallel()
+	c := planCluster(t, "a", "a", "b")
+	from, to, data := c.node(1), c.node(2), randomBytes(2<<20)
+	to.answer = func(_ *atlas.Atlas, asker object.ProxyID, _ []byte) []byte { return []byte{byte(asker)} }
+	c.runWithCable([]*node{from}, []*node{to}).limit(1, 1)
+	c.reach(from, to, 1)
+	from.Send(to.id, inParts(2, data, 1, nil))
+	if answer, err := from.Ask(t.Context(), to.id, nil); !bytes.Equal(answer, []byte{byte(from.id)}) {
+		t.Errorf("the answer is %v: %v", answer, err)
+	}
+	eventually(t, "the snapshot arrives whole", func() bool {
+		return slices.ContainsFunc(to.from(from), func(m *replica.Message) bool { return m.Snapshot != nil && bytes.Equal(m.Snapshot.Data, data) })
+	})
 }

@@ -38,7 +38,7 @@ func (l *Links) askable(id object.ProxyID) (p *peer, lag time.Duration, err erro
 
 // call opens a connection for questions.
 func (l *Links) call(ctx context.Context, p *peer) (*session, error) {
-	s, err := l.dialer.dial(p)
+	s, err := l.dialer.reach(p)
 	if err != nil {
 		return nil, err
 	}
