@@ -47,7 +47,8 @@ Short runs over many carts had hidden it. The decision to spill had the wrong in
 |---|---|
 | Carry 8 in place of 256 | A tester's probe: 11 Mbit/s. But a visitor records its receipts abroad, so it would spill into the hot holder's memory, and its retries would depend on another region. A hot object that stays would spill every four operations |
 | Spill those older than a few seconds | Not built. It needs a clock, and bounds nothing for a busy object |
-| **Spill at home, beyond 512 bytes, if the object travels** | 8.7 Mbit/s in the first ten seconds, and 9.9 to 10.3 from then on. With the loss, the longest wait was 1.2 s |
+| Spill at home, beyond 512 bytes, if the object travels | 8.6 Mbit/s in the first ten seconds, and 9.9 after ten minutes, with 10.4 just before. With the loss, the longest wait was 1.4 s |
+| **The same, beyond 256 bytes** | 8.0, and then 9.0. The guess that carts should keep more was wrong: the simulated `peak` sends 2% less too, at the same cost in processor time |
 
 An object spills as it is lent, in the entry of its give. A move within a region goes by express, which allows no uncommitted change. So there it spills with its first write after it has arrived.
 Both use the change that was there already, so no format changes, and the argument above `receipts` holds as it did.

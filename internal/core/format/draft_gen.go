@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "5df69e5623d0fb68"
+const goldenDigest = "3dc86757d7313afb"
