@@ -30,6 +30,8 @@ type profile struct {
 var (
 	usualProfile = profile{processors: 1, ample: 48 << 20, budget: 160 << 20}
 	busyProfile  = profile{processors: 2, ample: 112 << 20, budget: 340 << 20}
+	// rushedProfile is only for the heap, and for when even a busy one's collections are frequent.
+	rushedProfile = profile{ample: rushedRoom * busyProfile.ample, budget: rushedRoom * busyProfile.budget}
 )
 
 // room is how much the heap may grow between collections, unless memory is short. Collections are rare
@@ -45,6 +47,8 @@ const (
 	tuneEvery             = 100 * time.Millisecond
 	// Collections that come within frequent of each other take a good part of a small machine, which never gets to busyAbove.
 	frequent = 5 * time.Second
+	// rushedRoom is how many times a busy heap's room a rushed one has.
+	rushedRoom = 4
 	// leastHeap is the least that the live heap is taken for, and the least room that it gets.
 	leastHeap = 8 << 20
 	// backstop is how many times its room the heap may grow before Go itself collects.
@@ -133,9 +137,9 @@ type collector struct {
 	limit   uint64 // Go's own, at which it collects without being asked
 	// scanned is the bytes that the last collection had to search for pointers, which is most of its work.
 	scanned atomic.Uint64
-	// pressed is set if the last collection came soon after the one before.
-	pressed atomic.Bool
-	began   time.Time // the last collection
+	// pressed is set if the last collection came soon after the one before, and rushed if it would have with a busy heap's room.
+	pressed, rushed atomic.Bool
+	began           time.Time // the last collection
 }
 
 func newCollector() *collector {
@@ -169,7 +173,12 @@ func newCollector() *collector {
 
 // begin notes the start of a collection.
 func (c *collector) begin(now time.Time) {
-	c.pressed.Store(now.Sub(c.began) < frequent)
+	since := now.Sub(c.began)
+	if c.rushed.Load() {
+		since /= rushedRoom
+	}
+	c.rushed.Store(c.pressed.Load() && since < frequent)
+	c.pressed.Store(since < frequent)
 	c.began = now
 }
 
@@ -177,6 +186,9 @@ func (c *collector) begin(now time.Time) {
 func (c *collector) room(p profile, live uint64) uint64 {
 	if c.pressed.Load() {
 		p = busyProfile
+	}
+	if c.rushed.Load() {
+		p = rushedProfile
 	}
 	return min(p.room(live, c.scanned.Load()), max((c.limit-min(live, c.limit))/2, leastHeap))
 }

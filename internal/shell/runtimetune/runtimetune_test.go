@@ -27,7 +27,11 @@ func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
 	for i, step := range []struct {
 		after time.Duration
 		want  profile
-	}{{0, usualProfile}, {frequent, usualProfile}, {frequent / 2, busyProfile}, {frequent, usualProfile}, {frequent / 2, busyProfile}} {
+	}{
+		{0, usualProfile}, {frequent, usualProfile}, {frequent / 2, busyProfile}, {frequent, usualProfile}, {frequent / 2, busyProfile},
+		{frequent / 2, rushedProfile}, {2 * frequent, rushedProfile}, {rushedRoom * frequent, usualProfile},
+		{frequent / 2, busyProfile}, {frequent / 2, rushedProfile},
+	} {
 		now = now.Add(step.after)
 		c.begin(now)
 		if got := c.room(usualProfile, live); got != step.want.ample {
