@@ -89,6 +89,13 @@ func Processors() int {
 	return cmp.Or(processors.most, runtime.GOMAXPROCS(0))
 }
 
+// HasSecond reports whether the proxy is so busy that it works on two of the machine's cores.
+func HasSecond() bool {
+	processors.Lock()
+	defer processors.Unlock()
+	return min(processors.profile, cores) > 1
+}
+
 // BorrowProc adds a processor for work that takes milliseconds, until ReturnProc.
 func BorrowProc() { adjust(func() { processors.borrowed++ }) }
 
