@@ -92,8 +92,8 @@ func (m *meter) count(pid int, metrics string) {
 		m.counters = map[string]float64{}
 	}
 	for name, total := range map[string]*float64{
-		api.MetricJWTChecks: &m.cost.JWTChecks,
-		api.MetricWANBytes:  &m.cost.WANBytes, api.MetricMoves: &m.cost.Moves, api.MetricVisits: &m.cost.Visits,
+		api.MetricJWTChecks: &m.cost.JWTChecks, api.MetricCoreBusy: &m.cost.CoreSeconds,
+		api.MetricWANBytes: &m.cost.WANBytes, api.MetricMoves: &m.cost.Moves, api.MetricVisits: &m.cost.Visits,
 		api.MetricMigrations: &m.cost.Migrations, api.MetricElections: &m.cost.Elections, api.MetricHandovers: &m.cost.Handovers,
 	} {
 		if now := sumOf(metrics, name); now > m.counters[name] {

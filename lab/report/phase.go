@@ -219,6 +219,8 @@ type Cost struct {
 	PeakRSS, Disk                                             int64 // bytes
 	WANBytes, Moves, Visits, Migrations, Elections, Handovers float64
 	JWTChecks                                                 float64
+	// CoreSeconds is how long its one serial thread was busy.
+	CoreSeconds float64
 	// Stolen is the share of the time wanted by the proxy's machine that its host gave to others.
 	Stolen float64
 }
@@ -246,6 +248,7 @@ func (p *Phase) Charge(costs []Cost) {
 
 	ran := slices.DeleteFunc(slices.Clone(costs), func(c Cost) bool { return c.PeakRSS == 0 })
 	p.ProxyCores = spread(ran, func(c Cost) float64 { return c.CPU.Seconds() / p.Seconds })
+	p.CoreBusyShare = spread(ran, func(c Cost) float64 { return c.CoreSeconds / p.Seconds })
 	p.ProxyRSSMB = spread(ran, func(c Cost) float64 { return float64(c.PeakRSS) / (1 << 20) })
 	p.ProxyDiskMB = spread(ran, func(c Cost) float64 { return float64(c.Disk) / (1 << 20) })
 	p.StolenShare = spread(ran, func(c Cost) float64 { return c.Stolen })

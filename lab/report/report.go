@@ -179,6 +179,8 @@ type Phase struct {
 	ProxyRSSMB  Spread `json:"proxy_rss_mb"`
 	ProxyDiskMB Spread `json:"proxy_disk_mb"`
 	StolenShare Spread `json:"stolen_share,omitzero"`
+	// CoreBusyShare is that of the one thread that runs a proxy's core.
+	CoreBusyShare Spread `json:"core_busy_share,omitzero"`
 
 	// These three are of all classes of checkout together.
 	CheckoutP50Ms Figure           `json:"checkout_p50_ms"`

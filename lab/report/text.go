@@ -68,7 +68,14 @@ func (p *Phase) String() string {
 			p.CPUUsPerOp, p.WANBytesPerOp, p.MovesPerS, p.VisitsPerS, p.Migrations, p.Elections, p.Handovers) +
 		fmt.Sprintf("  a proxy: %.2f cores (%s %.2f), %.0f MiB (%s %.0f); the generator was late by %.2f ms at p99, %.2f at most\n",
 			p.ProxyCores.Median, p.ProxyCores.Busiest, p.ProxyCores.Max,
-			p.ProxyRSSMB.Median, p.ProxyRSSMB.Busiest, p.ProxyRSSMB.Max, p.Lateness.P99, p.Lateness.Max) + p.stolenLine()
+			p.ProxyRSSMB.Median, p.ProxyRSSMB.Busiest, p.ProxyRSSMB.Max, p.Lateness.P99, p.Lateness.Max) + p.coreLine() + p.stolenLine()
+}
+
+func (p *Phase) coreLine() string {
+	if p.CoreBusyShare.Max == 0 {
+		return ""
+	}
+	return fmt.Sprintf("  its core's thread: %.0f%% busy (%s %.0f%%)\n", 100*p.CoreBusyShare.Median, p.CoreBusyShare.Busiest, 100*p.CoreBusyShare.Max)
 }
 
 func (p *Phase) errorsLine() string {

@@ -84,6 +84,7 @@ func (p *processor) run(now time.Duration) (length, end time.Duration) {
 	p.load = p.load*math.Exp(-float64(p.freeAt-p.loadAt)/float64(span)) + float64(p.loop+p.shell)/float64(span)
 	p.loadAt = p.freeAt
 	p.second = len(n.machine.cores) > 1 && (p.load > 0.95 || p.second && p.load > 0.9)
+	n.usage.loopTime += p.loop
 	p.loop = 0
 	p.shell = 0
 	return length, end

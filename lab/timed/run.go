@@ -309,7 +309,7 @@ func (c *cluster) readCosts() {
 	for _, n := range c.members {
 		u := &n.usage
 		cost := report.Cost{
-			Proxy: n.name, CPU: u.cpu(), WANBytes: float64(u.wanBytes),
+			Proxy: n.name, CPU: u.cpu(), CoreSeconds: u.loopTime.Seconds(), WANBytes: float64(u.wanBytes),
 			JWTChecks: float64(u.signatures), Moves: float64(u.moves), Visits: float64(u.visits), Migrations: float64(u.migrations), Elections: float64(u.elections), Handovers: float64(u.handovers),
 		}
 		if n.process != nil {
@@ -325,6 +325,7 @@ func costsBetween(before, after []report.Cost) []report.Cost {
 	for i, was := range before {
 		c := &costs[i]
 		c.CPU -= was.CPU
+		c.CoreSeconds -= was.CoreSeconds
 		c.WANBytes -= was.WANBytes
 		c.Moves -= was.Moves
 		c.Visits -= was.Visits

@@ -22,6 +22,8 @@ type usage struct {
 	count [activities]int
 	// hostTime is what the core really took here. If it outgrows time, the costs miss something.
 	hostTime time.Duration
+	// loopTime is the part of time that the core's thread took.
+	loopTime time.Duration
 
 	wanBytes, snapshotBytes, dropped                               int
 	moves, visits, migrations, runs, resends, elections, handovers int

@@ -26,11 +26,12 @@ func TestADatedCallThatUsesTheTimeTakesOneRoundTrip(t *testing.T) {
 func TestADateThatShowsNothingDoesNotCheckTheTime(t *testing.T) {
 	for name, c := range map[string]struct {
 		origin string
+		freeze time.Duration
 		date   func(*sim.Machine)
 	}{
-		"none":                   {"osaka-2", func(m *sim.Machine) { m.Undated = true }},
-		"from before the freeze": {"osaka-2", func(m *sim.Machine) { m.Backdated = time.Minute }},
-		"frozen with the holder": {"virginia-2", func(m *sim.Machine) { m.Backdated = 10 * time.Second }},
+		"none":                   {"osaka-2", 10 * time.Second, func(m *sim.Machine) { m.Undated = true }},
+		"from before the freeze": {"osaka-2", 10 * time.Second, func(m *sim.Machine) { m.Backdated = time.Minute }},
+		"frozen with the holder": {"virginia-2", 2600 * time.Millisecond, func(m *sim.Machine) { m.Backdated = 1900 * time.Millisecond }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
@@ -41,7 +42,7 @@ func TestADateThatShowsNothingDoesNotCheckTheTime(t *testing.T) {
 				for _, m := range voters {
 					m.FreezeAllClocks()
 				}
-				s.Advance(10 * time.Second)
+				s.Advance(c.freeze)
 				for _, m := range voters {
 					if m.Resume(); m != holder {
 						m.SetWallError(0)

@@ -30,4 +30,6 @@ const (
 	// MetricWANBytes counts the bytes sent to proxies in other regions. Whoever
 	// owns the links adds it to Config.Registry.
 	MetricWANBytes = "fletch_wan_sent_bytes_total"
+	// MetricCoreBusy is added in the same way, by whoever runs the core.
+	MetricCoreBusy = "fletch_core_busy_seconds_total"
 )

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -15,7 +17,7 @@ type shellMetrics struct {
 	syncs    prometheus.Histogram
 }
 
-func newMetrics(links *transport.Links, memory budget.Budget) *shellMetrics {
+func newMetrics(links *transport.Links, memory budget.Budget, busy func() time.Duration) *shellMetrics {
 	m := &shellMetrics{registry: prometheus.NewRegistry()}
 	add := promauto.With(m.registry)
 	m.syncs = add.NewHistogram(prometheus.HistogramOpts{
@@ -23,6 +25,8 @@ func newMetrics(links *transport.Links, memory budget.Budget) *shellMetrics {
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
 	})
 	add.NewGauge(prometheus.GaugeOpts{Name: "fletch_memory_budget_bytes", Help: "The memory that the process may have."}).Set(float64(memory))
+	add.NewCounterFunc(prometheus.CounterOpts{Name: api.MetricCoreBusy, Help: "Time that the core's one thread has spent in rounds, waits for a processor included."},
+		func() float64 { return busy().Seconds() })
 	counter := func(name, help string, read func(transport.Stats) uint64) {
 		add.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read(links.Stats())) })
 	}
