@@ -38,3 +38,5 @@ func (h *helper) Await(steps int) bool {
 	}
 	return h.done >= steps
 }
+
+func (h *helper) Behind(steps int) bool { return h.done < steps && h.step != nil && h.rng.chance(0.1) }

@@ -28,6 +28,20 @@ func (h *helper) Start(step func(procedure.Clock) bool) {
 
 func (h *helper) Await(steps int) bool {
 	processor := &h.process.processor
+	h.runUpTo(steps)
+	processor.inLoop(inAwaiting, guessCost)
+	if wait := h.at - h.now(); wait > 0 {
+		processor.loop += processor.charge(inAwaiting, time.Duration(float64(wait)/processor.factor))
+	}
+	return h.done >= steps
+}
+
+func (h *helper) Behind(steps int) bool {
+	h.runUpTo(steps)
+	return h.at > h.now()
+}
+
+func (h *helper) runUpTo(steps int) {
 	for h.done < steps && h.step != nil {
 		if h.step(h.readCPU) {
 			h.done++
@@ -35,11 +49,6 @@ func (h *helper) Await(steps int) bool {
 			h.step = nil
 		}
 	}
-	processor.inLoop(inAwaiting, guessCost)
-	if wait := h.at - h.now(); wait > 0 {
-		processor.loop += processor.charge(inAwaiting, time.Duration(float64(wait)/processor.factor))
-	}
-	return h.done >= steps
 }
 
 func (h *helper) readCPU() time.Duration {

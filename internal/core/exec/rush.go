@@ -9,6 +9,9 @@ import (
 // take a tenth of the holder's thread.
 const rushFrom = 4000
 
+// swampedFrom is the operations a second that take about a third of that thread.
+const swampedFrom = 6000
+
 // tellOfHeat counts a request that is being answered, if any of its objects is hot, and says so in the answer.
 func (s *Shelf) tellOfHeat(answer *wire.Answer, keys []object.Key) {
 	answer.Rates = s.Stats.RatesIfHot(keys, s.Env.Now)
@@ -34,4 +37,10 @@ func (s *Shelf) rush() *wire.Rush {
 		s.lastRushAt = s.Env.Now
 	}
 	return s.lastRush
+}
+
+// Swamped reports whether the shelf is in a rush with so many operations that their procedures should leave the core's thread.
+func (x *Executor) Swamped() bool {
+	s := x.shelf
+	return s.rush() != nil && int(s.Stats.Load(s.Env.Now)) >= s.Env.Scale.Of(swampedFrom)
 }

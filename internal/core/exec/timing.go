@@ -132,6 +132,9 @@ func (x *Executor) runTimed() {
 		t.asking[0] = nil
 		t.asking = t.asking[1:]
 	}
+	if x.scheduler.Speculation.UnderWay() { // they run between two plans
+		return
+	}
 	left := t.due[:0]
 	for _, call := range t.due {
 		w, r := call.Waiter, call.Request

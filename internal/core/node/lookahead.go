@@ -1,6 +1,9 @@
 package node
 
 import (
+	"slices"
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -11,16 +14,49 @@ const (
 	// maxPlans is how often one line of work is planned. If most guesses are wrong, planning
 	// again after each would cost more than the work.
 	maxPlans = 4
+	// A core that is ahead of its helper looks again after helperPoll. After helperPatience without progress it runs the call itself.
+	helperPoll     = 500 * time.Microsecond
+	helperPatience = 3 * time.Millisecond
 )
 
 // lookahead settles the order of the work at the head of a work queue. What its calls will find
 // can then be guessed, and a helper can run them meanwhile. See timeshare.Speculation.
+//
+// Usually that takes a backlog, and the core waits for each result. While a shelf here is swamped, every
+// call on a hot object goes that way, and a core that is ahead of the helper ends its round instead.
 type lookahead struct {
 	speculation *timeshare.Speculation
 	replicas    *replicaSet
 
 	line  []arrival
 	plans int // made of this line
+
+	offloads bool // a shelf is swamped
+	// aheadSince is since when the head of the line has waited for the helper, or 0.
+	aheadSince time.Duration
+}
+
+func (l *lookahead) tick() {
+	l.offloads = l.speculation.Possible() && slices.ContainsFunc(l.replicas.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Swamped() })
+}
+
+// takes reports whether some work should join the queue though there is room for it.
+func (l *lookahead) takes(m wire.KeyRouted) bool {
+	r, isOp := m.(*wire.OpRequest)
+	return l.offloads && isOp && r.Route.Hot && r.Op.Call != nil
+}
+
+// pauses reports whether the line should wait for a later round, by which the helper will have got further.
+func (l *lookahead) pauses(now time.Duration) bool {
+	if !l.offloads || len(l.line) == 0 {
+		return false
+	}
+	if r, isOp := l.line[0].message.(*wire.OpRequest); !isOp || !l.speculation.Awaits(r.Op) {
+		l.aheadSince = 0
+	} else if l.aheadSince == 0 {
+		l.aheadSince = now
+	}
+	return l.aheadSince != 0 && now-l.aheadSince < helperPatience
 }
 
 // advance takes the next work off the line, if any is settled.
@@ -34,10 +70,25 @@ func (l *lookahead) advance() (next arrival, settled bool) {
 }
 
 func (l *lookahead) worthwhile(work int) bool {
-	return work >= leastLookahead && l.speculation != nil && l.speculation.Possible()
+	return l.offloads && work > 0 || work >= leastLookahead && l.speculation != nil && l.speculation.Possible()
+}
+
+// clear drops the line, and the guesses that have found no use.
+func (l *lookahead) clear() {
+	l.line = nil
+	if l.speculation != nil {
+		l.speculation.Drop()
+	}
+}
+
+// end lets the operations run that have waited on their shelves. They would otherwise spoil the next plan.
+func (l *lookahead) end() {
+	l.clear()
+	l.replicas.flush()
 }
 
 func (l *lookahead) begin(line []arrival) {
+	l.aheadSince = 0
 	l.line = line
 	l.plans = 0
 	l.plan()

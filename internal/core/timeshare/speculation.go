@@ -21,6 +21,8 @@ type Helper interface {
 	// Await waits until step has returned true so many times, and reports whether it has. It
 	// may make the calls itself, and may give up.
 	Await(steps int) bool
+	// Behind reports whether Await would have to wait, or to make calls itself.
+	Behind(steps int) bool
 }
 
 // Speculation has a helper run the calls that wait in a queue, before their turn comes. Two
@@ -130,6 +132,14 @@ func (s *Speculation) Possible() bool { return s.helper != nil && s.helper.Spare
 
 // Failed reports whether a guess of the last plan was wrong. The later ones build on it, and have been dropped.
 func (s *Speculation) Failed() bool { return s.plan == nil }
+
+// Awaits reports whether an operation is the plan's next, and the helper has yet to run it.
+func (s *Speculation) Awaits(op *object.Operation) bool {
+	return s.UnderWay() && s.plan.ops[s.turn] == op && s.helper.Behind(s.turn+1)
+}
+
+// UnderWay reports whether some guesses have yet to have their turn. Any other call may spoil them.
+func (s *Speculation) UnderWay() bool { return s.plan != nil && s.turn < len(s.plan.ops) }
 
 // Drop gives the plan up, as after a wrong guess.
 func (s *Speculation) Drop() { s.plan = nil }

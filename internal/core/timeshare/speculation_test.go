@@ -14,7 +14,9 @@ import (
 // eager is a helper that has done all its work before it is asked.
 type eager struct{ done int }
 
-func (*eager) Spare() bool            { return true }
+func (*eager) Spare() bool       { return true }
+func (e *eager) Behind(int) bool { return false }
+
 func (e *eager) Await(steps int) bool { return e.done >= steps }
 
 func (e *eager) Start(step func(procedure.Clock) bool) {

@@ -71,6 +71,10 @@ func (h *helper) Await(steps int) bool {
 	return t.done.Load() >= int64(steps)
 }
 
+func (h *helper) Behind(steps int) bool {
+	return h.task.done.Load() < int64(steps) && !h.task.over.Load()
+}
+
 // work may end just as a task comes. The core then runs that one itself.
 func (h *helper) work() {
 	runtimetune.BorrowProc()
