@@ -132,16 +132,13 @@ func (x *Executor) runTimed() {
 		t.asking[0] = nil
 		t.asking = t.asking[1:]
 	}
-	if x.scheduler.Speculation.UnderWay() { // they run between two plans
-		return
-	}
 	left := t.due[:0]
 	for _, call := range t.due {
 		w, r := call.Waiter, call.Request
 		switch {
 		case !x.queues.has(w) || !x.runner.awaitsTime(r):
 			w.timing = false
-		case !x.scheduler.HasRoomFor(r.Op.Caller):
+		case !x.scheduler.HasRoomFor(r.Op.Caller) || x.scheduler.Speculation.SpoiledBy(r.Op):
 			left = append(left, call)
 		default:
 			w.timing = false

@@ -138,19 +138,18 @@ func (s *Speculation) Awaits(op *object.Operation) bool {
 	return s.UnderWay() && s.plan.ops[s.turn] == op && s.helper.Behind(s.turn+1)
 }
 
-// UnderWay reports whether some guesses have yet to have their turn. Any other call may spoil them.
+// UnderWay reports whether some guesses have yet to have their turn.
 func (s *Speculation) UnderWay() bool { return s.plan != nil && s.turn < len(s.plan.ops) }
 
 // Drop gives the plan up, as after a wrong guess.
 func (s *Speculation) Drop() { s.plan = nil }
 
-// Involves reports whether the plan has guessed an object's value.
-func (s *Speculation) Involves(key object.Key) bool {
-	if s.plan == nil {
-		return false
-	}
-	_, known := s.plan.slots[key]
-	return known
+// SpoiledBy reports whether an operation may change an object that guesses still build on. It had better run between two plans.
+func (s *Speculation) SpoiledBy(op *object.Operation) bool {
+	return s.UnderWay() && slices.ContainsFunc(op.Keys[:op.Writes], func(key object.Key) bool {
+		_, guessed := s.plan.slots[key]
+		return guessed
+	})
 }
 
 // Start hands a plan to the helper, in place of any other.

@@ -3,6 +3,8 @@ package access
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -11,13 +13,11 @@ import (
 // leaves, since one that keeps travelling would otherwise count her at every return.
 type heads struct {
 	since   time.Duration
-	counted map[head]bool
+	counted map[head]struct{}
 }
 
-type head struct {
-	key  object.Key
-	user object.Caller
-}
+// head is a user and a hash of a key. A sale has a hundred thousand, which the collector should not have to search.
+type head uint64
 
 // add reports whether a use counts. A service token's, whose user is 0, always does.
 func (h *heads) add(key object.Key, user object.Caller, now time.Duration) bool {
@@ -25,9 +25,9 @@ func (h *heads) add(key object.Key, user object.Caller, now time.Duration) bool 
 		return true
 	}
 	if h.counted == nil || now-h.since >= rateMemory {
-		*h = heads{now, map[head]bool{}}
+		*h = heads{now, make(map[head]struct{}, len(h.counted))}
 	}
-	counts := !h.counted[head{key, user}]
-	h.counted[head{key, user}] = true
-	return counts
+	before := len(h.counted)
+	h.counted[head(xxhash.Sum64String(string(key)))<<32|head(user)] = struct{}{}
+	return len(h.counted) > before
 }
