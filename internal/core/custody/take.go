@@ -15,9 +15,12 @@ import (
 // whether it still must. The giver's next parcel usually tells it sooner.
 const confirmTimeout = 2 * time.Second
 
-// earlyLimit is how many parcels of a lane are kept while an earlier one is missing.
-// Parcels overtake each other when one goes by courier and another does not.
-const earlyLimit = 64
+// Up to earlyLimit parcels of a lane, with earlyBytes, are kept while an earlier one is missing. Parcels overtake
+// each other when one goes by courier and another does not, and hundreds of visits may follow a hot object at once.
+const (
+	earlyLimit = 1024
+	earlyBytes = 64 << 20
+)
 
 // taker is the receiving end of the shelf's lanes.
 //
@@ -34,8 +37,9 @@ type taker struct {
 type inbound struct {
 	gap        bool           // a parcel has come out of turn since the last that was taken
 	early      []*wire.Parcel // ordinary parcels that have overtaken the next, in order
-	confirming bool           // a Taken is waiting for the next entry
-	takenAt    time.Duration  // when one was last asked for
+	earlyBytes int
+	confirming bool          // a Taken is waiting for the next entry
+	takenAt    time.Duration // when one was last asked for
 }
 
 func newTaker(w wiring) taker { return taker{wiring: w, lanes: map[shelf.Lane]*inbound{}} }
@@ -55,15 +59,17 @@ func (t *taker) onParcel(m *wire.Parcel) {
 	}
 	id := shelf.Lane{Peer: m.Parcel.Giver, Express: m.Parcel.Express}
 	l := t.lane(id)
-	if !id.Express && m.Parcel.Number > t.pipeline.Draft.Lane(id).Taken+1 && len(l.early) < t.env.Scale.Of(earlyLimit) {
+	if !id.Express && m.Parcel.Number > t.pipeline.Draft.Lane(id).Taken+1 && len(l.early) < t.env.Scale.Of(earlyLimit) && l.earlyBytes < earlyBytes {
 		if at, kept := slices.BinarySearchFunc(l.early, m, byNumber); !kept {
 			l.early = slices.Insert(l.early, at, m)
+			l.earlyBytes += m.Parcel.Size()
 		}
 	}
 	t.consider(id, m)
 	for len(l.early) > 0 && l.early[0].Parcel.Number <= t.pipeline.Draft.Lane(id).Taken+1 {
 		next := l.early[0]
 		l.early = slices.Delete(l.early, 0, 1)
+		l.earlyBytes -= next.Parcel.Size()
 		t.consider(id, next)
 	}
 }

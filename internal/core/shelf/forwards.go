@@ -1,47 +1,97 @@
 package shelf
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"github.com/tidwall/btree"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
+// hashedForwards is a few seconds' worth on the busiest shelf, and takes about a millisecond to copy.
+const hashedForwards = 64 << 10
+
 // Forwards map the keys of objects that have left to where they went. The zero value is empty.
-// A shelf that retires has one for nearly every object that it had, so they are kept in order and cost nothing to copy.
+//
+// A shelf that retires has one for nearly every object that it had, so they are in a tree, which costs nothing to copy.
+// But a hot shelf makes and drops one for every visit, so up to hashedForwards of those are in a hash table. No key is in both.
 type Forwards struct {
-	places btree.Map[object.Key, object.Place]
+	hashed map[object.Key]object.Place
+	most   int // that hashed has had
+	rest   btree.Map[object.Key, object.Place]
 }
 
 // Len counts them.
-func (f *Forwards) Len() int { return f.places.Len() }
+func (f *Forwards) Len() int { return len(f.hashed) + f.rest.Len() }
 
 // Get returns the zero place if there is no forward.
 func (f *Forwards) Get(key object.Key) object.Place {
-	place, _ := f.places.Get(key)
+	place, found := f.hashed[key]
+	if !found {
+		place, _ = f.rest.Get(key)
+	}
 	return place
 }
-
-// All yields them in ascending order of key.
-func (f *Forwards) All(yield func(object.Key, object.Place) bool) { f.places.Scan(yield) }
 
 // Arrows lists them in ascending order of key.
 func (f *Forwards) Arrows() []object.Arrow {
 	arrows := make([]object.Arrow, 0, f.Len())
-	for key, place := range f.All {
+	for key, place := range f.rest.Scan {
 		arrows = append(arrows, object.Arrow{Key: key, Place: place})
 	}
+	for key, place := range f.hashed {
+		arrows = append(arrows, object.Arrow{Key: key, Place: place})
+	}
+	slices.SortFunc(arrows, func(a, b object.Arrow) int { return cmp.Compare(a.Key, b.Key) })
 	return arrows
 }
 
 // Clone returns a copy that changes on its own.
-func (f *Forwards) Clone() Forwards { return Forwards{*f.places.Copy()} }
+func (f *Forwards) Clone() Forwards {
+	return Forwards{hashed: maps.Clone(f.hashed), most: f.most, rest: *f.rest.Copy()}
+}
+
+func (f *Forwards) set(key object.Key, place object.Place) {
+	delete(f.hashed, key)
+	f.rest.Set(key, place)
+}
+
+// setVisitor is set for an object that was only lent to the shelf.
+func (f *Forwards) setVisitor(key object.Key, place object.Place) {
+	if len(f.hashed) >= hashedForwards {
+		f.set(key, place)
+		return
+	}
+	if f.hashed == nil {
+		f.hashed = map[object.Key]object.Place{}
+	}
+	f.rest.Delete(key)
+	f.hashed[key] = place
+	f.most = max(f.most, len(f.hashed))
+}
+
+func (f *Forwards) delete(key object.Key) {
+	delete(f.hashed, key)
+	f.rest.Delete(key)
+	if tooRoomy(len(f.hashed), f.most) {
+		f.hashed = maps.Collect(maps.All(f.hashed))
+		f.most = len(f.hashed)
+	}
+}
 
 // TakeFirst removes the one with the least key. It is for a clone that is not empty.
 func (f *Forwards) TakeFirst() object.Arrow {
-	key, place, _ := f.places.PopMin()
+	key, place, _ := f.ordered().PopMin()
 	return object.Arrow{Key: key, Place: place}
 }
 
-func (f *Forwards) set(key object.Key, place object.Place) { f.places.Set(key, place) }
-
-func (f *Forwards) delete(key object.Key) { f.places.Delete(key) }
+// ordered moves them all into the tree, and returns that. It is for a clone.
+func (f *Forwards) ordered() *btree.Map[object.Key, object.Place] {
+	for key, place := range f.hashed {
+		f.rest.Set(key, place)
+	}
+	f.hashed, f.most = nil, 0
+	return &f.rest
+}

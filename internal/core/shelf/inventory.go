@@ -124,7 +124,7 @@ func (inv *Inventory) listed(from object.Key) iter.Seq[Item] {
 
 func (inv *Inventory) forwarded(from object.Key) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
-		inv.state.Forwards.places.Ascend(from, func(key object.Key, place object.Place) bool {
+		inv.state.Forwards.ordered().Ascend(from, func(key object.Key, place object.Place) bool {
 			return yield(Item{Key: key, Kind: Forwarded, Place: place})
 		})
 	}
