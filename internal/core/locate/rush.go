@@ -33,6 +33,9 @@ func (r *Router) Rush(shelf object.ShelfID) wire.Rush {
 	return news.Rush
 }
 
+// RushHeardAt is when a shelf's holder has last told of a rush.
+func (r *Router) RushHeardAt(shelf object.ShelfID) time.Duration { return r.rushes[shelf].at }
+
 // AnyRush reports whether some shelf has lately told of a rush.
 func (r *Router) AnyRush() bool { return len(r.rushes) > 0 }
 
