@@ -60,10 +60,13 @@ so the bytes are overstated. These are from `fletch-lab sim --workload`, at 10 r
 | hot-block | 48.9 | 49.7 | 247.1 | 252.1 | 137 | 140 |
 | gridlock | 141.8 | 141.8 | 198.9 | 197.6 | 1,544 | 1,613 |
 | gridlock under `pull`, 5 regions of 3, scale 0.1 | 956 | 1,021 | 2,872 | 3,304 | 1,970 | 2,713 |
+| overload, scale 0.03 | 282 | 303 | 751 | 828 | | |
+
+Under overload the p99 was at first 6,366 ms. A helper that runs calls ahead may not look at the shelf, so each call whose cart was already beside the block ended the helper's plan.
+A tenth of the holder's calls were run ahead, where two thirds had been. The helper now lends a call any object of its plan, and passes over one that needs another.
 
 ## What it costs elsewhere
 - While a call insists, younger writers of its objects wait for one fetch, or 1.5 s if that object is out of reach.
-- A helper that runs calls ahead may not look at the shelf. So a call that finds a key which it did not bring ends the helper's plan.
 - The checker needs an operation's keys. If a call's outcome is unknown, its record must list all that it may have found. The simulator takes them from the logs.
 
 The simulator's first seeds found one bug: a waiter's request could be served, and get other keys, on a second shelf of the same proxy before the first had dismissed it. A waiter now remembers the keys under which it queued.

@@ -21,3 +21,20 @@ func TestCallsThatFindKeysKeepEveryPromise(t *testing.T) {
 		})
 	}
 }
+
+func TestCallsThatFindKeysRunOnceAcrossARecovery(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	for seed := *recoveryFirst; seed < *recoveryFirst+*recoverySeeds/3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newRecoveryTrial(seed, destroyed, false)
+			w.plan.AddNeeds(400)
+			w.clients.Load = w.plan.Load
+			if err := w.guarded(w.play); err != nil || w.atlas.RecoveryEpoch() == 0 {
+				t.Fatalf("%d shelves were lost; error: %v", w.atlas.RecoveryEpoch(), err)
+			}
+		})
+	}
+}

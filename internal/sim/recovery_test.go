@@ -275,7 +275,8 @@ func (w *recoveryTrial) checkVersions() error {
 			sights[e.Op.Keys[0]] = append(sights[e.Op.Keys[0]], sight{e.Sent, e.Answered, e.Outcome.Got[0]})
 		}
 		for i, version := range e.Outcome.Versions {
-			sights[e.Op.Keys[i]] = append(sights[e.Op.Keys[i]], sight{e.Sent, e.Answered, object.Value{Version: version}})
+			key := e.Keys()[i]
+			sights[key] = append(sights[key], sight{e.Sent, e.Answered, object.Value{Version: version}})
 		}
 	}
 	for key, all := range sights {

@@ -11,6 +11,8 @@ import (
 // findingSource is added to the plain shop. It takes the keys from its arguments, and not from the cart,
 // so that it can stand for any checkout of a workload, and gives exactly that one's answer.
 const findingSource = `
+priority("find", "high")
+
 def find(objects, args, ctx):
     objects += ctx.need(write = args["write"], read = args["read"])
     return _sell(objects, args.get("args"), ctx, args["at_face"])

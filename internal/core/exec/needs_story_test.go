@@ -27,6 +27,11 @@ def peek(objects, args, ctx):
 def turn(objects, args):
     objects[0].value.append(objects[0].value.pop(0))
 
+def follow_slowly(objects, args, ctx):
+    for _ in range(150000):
+        pass
+    return follow(objects, args, ctx)
+
 def take(objects, args, ctx):
     follow(objects, args, ctx)
     turn(objects, args)
@@ -165,6 +170,24 @@ func TestACallWhoseKeysOthersKeepChangingDoesNotStarve(t *testing.T) {
 		}
 		s.Advance(6 * time.Second)
 		s.Finish(*turns...)
+	})
+}
+
+func TestACostlyCallWhoseKeysKeepChangingDoesNotStarve(t *testing.T) {
+	withPointers(t, func(s *story.Stage) {
+		targets := manyObjects(s, "tokyo-2", 250)
+		p, others := pointer(s, "osaka-2", targets...), pointer(s, "osaka-2", s.Create("osaka-2"))
+		turns := keepTurning(s, p, targets)
+		for i := range 300 { // so that it always has to wait for its turn
+			op := callOn(s, "follow_slowly", others)
+			op.Caller = object.Caller(1 + i%2)
+			s.After(time.Duration(i)*17*time.Millisecond, func() { s.Submit("osaka-3", op) })
+		}
+		s.Advance(500 * time.Millisecond)
+		s.Succeeded(s.Do("osaka-2", callOn(s, "follow_slowly", p)))
+		if len(*turns) > len(targets)*3/4 {
+			t.Errorf("the call ran only after %d of %d turns", len(*turns), len(targets))
+		}
 	})
 }
 

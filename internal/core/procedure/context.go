@@ -208,7 +208,7 @@ func keysOf(write, read starlark.Indexable) (keys []object.Key, err error) {
 	}
 	for _, list := range []starlark.Indexable{write, read} {
 		for i := range list.Len() {
-			key, err := keyAt(list, i)
+			key, err := keyAt(list, i, nil)
 			if err != nil {
 				return nil, err
 			}

@@ -16,7 +16,7 @@ import (
 const NeedSince = extendedSince
 
 // stepsPerNeed pays for checking a key against the rules, and looking it up.
-const stepsPerNeed = 100
+const stepsPerNeed = 50
 
 // Shelf has the objects that ctx.need can take at once.
 type Shelf interface {
@@ -28,18 +28,15 @@ type Shelf interface {
 var errLacking = errors.New("the call needs an object that is not here")
 
 // need is ctx.need. The objects that it adds follow the named ones in the machine's handles.
-func (c *context) need(_ *starlark.Thread, b *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
-	var write, read starlark.Indexable = starlark.Tuple{}, starlark.Tuple{}
-	if len(args) > 0 {
-		return nil, errors.New("need takes write = [keys] and read = [keys]")
-	}
-	if err := starlark.UnpackArgs(b.Name(), nil, kwargs, "write?", &write, "read?", &read); err != nil {
+func (c *context) need(_ *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
+	lists, err := listsToNeed(args, kwargs)
+	if err != nil {
 		return nil, err
 	}
-	var objects []starlark.Value
-	for at, list := range []starlark.Indexable{write, read} {
+	objects := make([]starlark.Value, 0, 4)
+	for at, list := range lists {
 		for i := range list.Len() {
-			key, err := keyAt(list, i)
+			key, err := keyAt(list, i, c.op.Keys)
 			if err != nil {
 				return nil, fmt.Errorf("need: %w", err)
 			}
@@ -56,14 +53,36 @@ func (c *context) need(_ *starlark.Thread, b *starlark.Builtin, args starlark.Tu
 	return starlark.NewList(objects), nil
 }
 
-// keyAt copies the key, since a string may be a small part of a large value.
-func keyAt(list starlark.Indexable, i int) (object.Key, error) {
+var errNeedArguments = errors.New("need takes write = [keys] and read = [keys]")
+
+// listsToNeed returns the keys to write, and those to read. starlark.UnpackArgs would take longer than all the rest of need.
+func listsToNeed(args starlark.Tuple, kwargs []starlark.Tuple) (lists [2]starlark.Indexable, err error) {
+	lists = [2]starlark.Indexable{starlark.Tuple(nil), starlark.Tuple(nil)}
+	if len(args) > 0 || len(kwargs) > 2 || len(kwargs) == 2 && kwargs[0][0] == kwargs[1][0] {
+		return lists, errNeedArguments
+	}
+	for _, pair := range kwargs {
+		at := slices.Index([]starlark.Value{starlark.String("write"), starlark.String("read")}, pair[0])
+		list, isList := pair[1].(starlark.Indexable)
+		if at < 0 || !isList {
+			return lists, errNeedArguments
+		}
+		lists[at] = list
+	}
+	return lists, nil
+}
+
+// keyAt copies the key, unless it is a known one, since a string may be a small part of a large value.
+func keyAt(list starlark.Indexable, i int, known []object.Key) (object.Key, error) {
 	if _, isText := list.(starlark.String); isText {
 		return "", errors.New("write and read are lists of keys")
 	}
 	text, isText := list.Index(i).(starlark.String)
 	if !isText {
 		return "", fmt.Errorf("a key is a string, not of type %s", list.Index(i).Type())
+	}
+	if at := slices.Index(known, object.Key(text)); at >= 0 {
+		return known[at], nil
 	}
 	return object.ParseKey(strings.Clone(string(text)))
 }

@@ -65,10 +65,12 @@ func TestNeedAddsObjectsToACall(t *testing.T) {
 		`ctx.need(read = ["a"])[0].value = 1`:                                                "the call only reads it",
 		`ctx.need(read = ["a"]); ctx.need(write = ["a"])`:                                    "only to read",
 		`ctx.need(["a"])`:                "need takes write =",
+		`ctx.need(wirte = ["a"])`:        "need takes write =",
+		`ctx.need(write = {"a": 1})`:     "need takes write =",
 		`ctx.need(write = "a")`:          "lists of keys",
 		`ctx.need(write = [1])`:          "a key is a string",
 		`ctx.need(write = ["~1"])`:       "bad key",
-		`ctx.need(read = ["a"] * 20000)`: "steps",
+		`ctx.need(read = ["a"] * 30000)`: "steps",
 	})
 }
 

@@ -52,6 +52,7 @@ type Plan struct {
 
 	slots  map[object.Key]int // into values
 	values []object.Value     // as the guesses that have run leave them
+	lent   object.Object      // what Object returned last
 }
 
 type guess struct {
@@ -59,8 +60,14 @@ type guess struct {
 	slots []int // one for each key
 
 	found   []object.Value
+	taken   []takenValue // with ctx.need, beyond those
 	effects object.Effects
 	cost    procedure.Cost
+}
+
+type takenValue struct {
+	key object.Key
+	object.Value
 }
 
 // NewPlan returns an empty plan, with room for about so many calls.
@@ -99,7 +106,7 @@ func (p *Plan) Add(c Call, held func(object.Key) *object.Object) bool {
 }
 
 // step runs the next call, and reports whether it could. A costly call ends the plan, because
-// it has to wait for its turn. So does one that finds new keys, since a helper may not look at the shelf.
+// it has to wait for its turn.
 func (p *Plan) step(clock procedure.Clock) bool {
 	if p.done == len(p.guesses) {
 		return false
@@ -109,22 +116,41 @@ func (p *Plan) step(clock procedure.Clock) bool {
 	for i, slot := range g.slots {
 		g.found[i] = p.values[slot]
 	}
-	g.effects, g.cost = g.call.Module.RunWithin(g.call.Context, g.call.Op, g.found, clock, CheapTime)
+	g.effects, g.cost = g.call.Module.RunOn(p, g.call.Context, g.call.Op, g.found, clock, CheapTime)
 	if g.cost.Exhausted || g.cost.Time > CheapTime {
 		return false
 	}
-	if g.effects.Lacking {
-		return false
+	needed, named := g.effects.Outcome.Found, len(g.call.Op.Named())
+	for _, key := range needed {
+		if !g.effects.Lacking && !slices.Contains(g.call.Op.Keys, key) {
+			g.taken = append(g.taken, takenValue{key, p.values[p.slots[key]]})
+		}
 	}
 	for _, put := range g.effects.Puts {
+		var slot int
+		if at := int(put.Key); at < named {
+			slot = g.slots[at]
+		} else {
+			slot = p.slots[needed[at-named]]
+		}
 		next := object.Value{}
 		if len(put.Value) > 0 {
-			next = object.Value{Version: g.found[put.Key].Version + 1, JSON: put.Value}
+			next = object.Value{Version: p.values[slot].Version + 1, JSON: put.Value}
 		}
-		p.values[g.slots[put.Key]] = next
+		p.values[slot] = next
 	}
 	p.done++
 	return true
+}
+
+// Object implements procedure.Shelf for the helper, which may not look at the real one. It has the objects of all the plan's calls.
+func (p *Plan) Object(key object.Key) *object.Object {
+	slot, known := p.slots[key]
+	if !known {
+		return nil
+	}
+	p.lent.Version, p.lent.Value = p.values[slot].Version, p.values[slot].JSON
+	return &p.lent
 }
 
 // Possible reports whether there is a helper with time to spare.
@@ -177,6 +203,9 @@ func (s *Speculation) take(c Call, values []object.Value) *guess {
 		s.plan = nil
 		return nil
 	}
+	if g.effects.Lacking {
+		return nil // it needs an object that the plan lacks, and may well leave the plan's as they are
+	}
 	s.Hits++
 	return g
 }
@@ -185,6 +214,11 @@ func (s *Speculation) take(c Call, values []object.Value) *guess {
 // context if that mattered.
 func (g *guess) matches(c Call, values []object.Value) bool {
 	sameValue := func(a, b object.Value) bool { return a.Version == b.Version && bytes.Equal(a.JSON, b.JSON) }
+	for _, taken := range g.taken {
+		if o := c.Shelf.Object(taken.key); o == nil || !sameValue(taken.Value, o.Visible()) {
+			return false
+		}
+	}
 	return g.call.Module == c.Module && slices.EqualFunc(g.found, values, sameValue) &&
 		(g.effects.Outcome.Context == nil || standsFor(g.call.Context, c.Context))
 }

@@ -31,6 +31,9 @@ def add(objects, n):
     objects[0].value += n
     return objects[0].version
 
+def add_to(objects, key, ctx):
+    ctx.need(write = [key])[0].value += 1
+
 def timed(objects, n, ctx):
     return ctx.now
 
@@ -177,6 +180,48 @@ func TestACallThatWasStoppedAheadOfItsTurnWritesAtItsTurn(t *testing.T) {
 			}
 			if got := s.Speculation; got.Hits != 0 || got.Misses != 1 {
 				t.Errorf("%d hits and %d misses, but the guess should have been looked at and dropped", got.Hits, got.Misses)
+			}
+		})
+	}
+}
+
+type shelfOf map[object.Key]*object.Object
+
+func (s shelfOf) Object(key object.Key) *object.Object { return s[key] }
+
+func TestAGuessIsUsedOnlyIfTheObjectsThatItFoundWereRight(t *testing.T) {
+	module := compile(t, counting)
+	for name, c := range map[string]struct {
+		found *object.Object
+		hits  uint64
+	}{
+		"as guessed":    {&object.Object{Version: 1, Value: []byte("5")}, 2},
+		"another value": {&object.Object{Version: 2, Value: []byte("9")}, 0},
+		"gone":          {nil, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shelf := shelfOf{"found": c.found, "unplanned": {Version: 1, Value: []byte("0")}}
+			s, plan := New(nil, &eager{}), NewPlan(0)
+			plan.Expect(&object.Object{Key: "k", Version: 1, Value: []byte("10")})
+			plan.Expect(&object.Object{Key: "found", Version: 1, Value: []byte("5")})
+			calls := []Call{callOn(module, "add_to", `"unplanned"`), callOn(module, "add_to", `"found"`), callOn(module, "add_to", `"found"`)}
+			for i := range calls {
+				calls[i].Shelf = shelf
+				plan.Add(calls[i], nil)
+			}
+			s.Speculation.Start(plan)
+			for i, call := range calls {
+				if i == 2 {
+					shelf["found"] = &object.Object{Version: 2, Value: []byte("6")}
+				}
+				values := []object.Value{{Version: 1, JSON: []byte("10")}}
+				got, _ := s.Run(&wire.OpRequest{Op: call.Op}, call, values, 0)
+				if want, _ := module.RunOn(shelf, call.Context, call.Op, values, nil, procedure.MaxTime); !reflect.DeepEqual(got, want) {
+					t.Errorf("call %d: got %+v, want %+v", i, got, want)
+				}
+			}
+			if s.Speculation.Hits != c.hits {
+				t.Errorf("%d hits", s.Speculation.Hits)
 			}
 		})
 	}
