@@ -200,14 +200,12 @@ class Member {
     }
   }
 
-  /** Another member's keys may be the reason, so it then asks for its own alone. */
+  /** If another member's keys may be the reason, it asks for its own alone. Other refusals pass, and it should share again then. */
   async #refused(refusal: Piece | undefined, withOthers: boolean): Promise<void> {
-    if (withOthers) {
-      this.#own = ownSource(this.#open, this.#keys, this.#signal);
-    } else if (refusal?.type === "refusal") {
-      const { response } = refusal;
-      this.#deliver({ type: "refusal", response: new Response(await response.text(), response) }); // leaving cuts the body off
-    }
+    if (refusal?.type !== "refusal") return;
+    const { response } = refusal;
+    if (withOthers && [400, 403, 413, 414, 431].includes(response.status)) this.#own = ownSource(this.#open, this.#keys, this.#signal);
+    else this.#deliver({ type: "refusal", response: new Response(await response.text(), response) }); // leaving cuts the body off
   }
 
   #post(message: Message): void {
