@@ -43,7 +43,7 @@ func addScopeFlags(cmd *cobra.Command, scope *undo.Scope) {
 
 func explainUndo(err error) error {
 	if _, gap := errors.AsType[*client.GapError](err); gap {
-		return hinted(err, "nothing was reverted; try a later --since")
+		return hinted(err, "nothing was reverted; try a later --since, or --accept-gaps with --dry-run")
 	} else if errors.Is(err, undo.ErrNoFeed) {
 		return hinted(err, "changes are kept only once `fletch feed create` has asked for them")
 	}
@@ -118,6 +118,7 @@ It is safe to run again.`,
 	writer := flags.String("written-by", "", "only changes by this `module`, or one version of it, like prices@2")
 	flags.StringVar(&r.Operation, "operation", "", "only the changes of the operation with this `ID`")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "change nothing, and say what would be")
+	flags.BoolVar(&r.AcceptGaps, "accept-gaps", false, "undo what the feed has, although it may lack some of those changes")
 	cmd.MarkFlagsMutuallyExclusive("prefix", "key")
 	cmd.MarkFlagsOneRequired("since", "written-by", "operation")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {

@@ -172,14 +172,19 @@ func (s *Store) seek(feed *atlas.Feed, id StreamID, since, now object.Millis) Ba
 		}
 		return r.At < since
 	})
-	crowded := s.Sizes()[feed.ID] > feed.MaxBytes/2
 	switch {
 	case err != nil && !errors.Is(err, errNotHeld):
 		return Batch{Status: Unsure}
-	case from > 0 && from == oldest && since <= now && (crowded || now-since > keep(feed)):
+	case from > 0 && from == oldest && since <= now && (now-since > keep(feed) || s.mayHaveMadeRoom(feed, since)):
 		return Batch{Status: Skipped, To: Position{Next: from}}
 	}
 	return Batch{Status: More, To: Position{Next: from}}
+}
+
+// mayHaveMadeRoom reports whether records from some time on may have been dropped for room. Those of all streams go oldest first.
+func (s *Store) mayHaveMadeRoom(feed *atlas.Feed, since object.Millis) bool {
+	older := s.segments(func(seg *segment) bool { return seg.stream.Feed == feed.ID && seg.newest < since })
+	return len(older) == 0 && s.Sizes()[feed.ID] > feed.MaxBytes/2
 }
 
 // seekRoughly is seek to within a segment, without the disk. It also returns the first number that is held, or else the end.

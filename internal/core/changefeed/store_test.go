@@ -217,6 +217,22 @@ func TestAFullDiskGetsItsRoomBackFromTheOldest(t *testing.T) {
 	}
 }
 
+func TestAStartAtSomeTimeHasAGapOnlyIfRoomWasMadeSince(t *testing.T) {
+	b := newBench(t)
+	feed, quiet := &b.atlas.Feeds[0], StreamID{7, 2}
+	b.add(quiet, 0, &Record{At: 1e12})
+	b.setHeads([]Head{{Stream: quiet, Length: 1}})
+	for n := range uint64(60) {
+		b.fill(n*1000, n*1000+1000)
+		_ = b.maintain(0)
+	}
+	for since, want := range map[object.Millis]Status{1e12: Skipped, 1e12 + 59_000: More} {
+		if got := b.seek(feed, quiet, since, b.now); got.Status != want || got.To.Next != 1 {
+			t.Errorf("since %d it says %+v", since, got)
+		}
+	}
+}
+
 func TestAPositionOfAnotherHistoryIsNoticed(t *testing.T) {
 	b := newBench(t)
 	id := object.NewOpID(1, 2, 3)

@@ -28,6 +28,8 @@ type Revert struct {
 	ModuleVersion uint64
 	Operation     string
 	DryRun        bool
+	// AcceptGaps goes on although the feed may lack some of the changes.
+	AcceptGaps bool
 }
 
 // Verdict is what becomes of a key, or would.
@@ -55,6 +57,21 @@ type Key struct {
 	erased  bool   // Value is not known
 	deleted bool   // by the last of them
 	other   uint64 // the version of the last change that is to stay
+	links   []link
+}
+
+// link is a change to undo: its version, and what a client would have seen before and after it.
+type link struct{ version, before, after uint64 }
+
+// interrupted reports whether anything else has changed the key since the first change to undo, even if the feed lacks that.
+func (k *Key) interrupted() bool {
+	slices.SortFunc(k.links, func(a, b link) int { return cmp.Compare(a.version, b.version) })
+	for i := 1; i < len(k.links); i++ {
+		if k.links[i].before != k.links[i-1].after {
+			return true
+		}
+	}
+	return k.other > k.First
 }
 
 func (r *Revert) undoes(c *client.FeedChange) bool {
@@ -70,6 +87,10 @@ func (k *Key) note(c *client.FeedChange, undone bool) {
 		return
 	}
 	k.Changes++
+	k.links = append(k.links, link{c.Version, c.Previous, c.Version})
+	if c.Deleted {
+		k.links[len(k.links)-1].after = 0
+	}
 	if k.First == 0 || c.Version < k.First {
 		k.First, k.Value, k.erased = c.Version, c.PreviousValue, c.Previous != 0 && c.PreviousValue == nil
 	}
@@ -79,7 +100,7 @@ func (k *Key) note(c *client.FeedChange, undone bool) {
 }
 
 // Run returns the keys in order. After an error, those that it has not dealt with have no verdict.
-// It does nothing if the feed has a gap, in which other changes could hide.
+// A gap stops it before it begins, since a key's first bad change could be in there, and the key would get a bad value back.
 func (r *Revert) Run(ctx context.Context) ([]*Key, error) {
 	byName := map[string]*Key{}
 	gaps, err := r.each(ctx, func(c *client.FeedChange) {
@@ -90,7 +111,7 @@ func (r *Revert) Run(ctx context.Context) ([]*Key, error) {
 	})
 	if err != nil {
 		return nil, err
-	} else if len(gaps) > 0 {
+	} else if len(gaps) > 0 && !r.AcceptGaps {
 		return nil, &client.GapError{Gaps: gaps}
 	}
 	maps.DeleteFunc(byName, func(_ string, k *Key) bool { return k.Changes == 0 })
@@ -120,7 +141,7 @@ func (r *Revert) revert(ctx context.Context, k *Key) (Verdict, error) {
 		return Erased, nil
 	case bytes.Equal(operations.CanonicalJSON(now.Value), operations.CanonicalJSON(k.Value)):
 		return AsBefore, nil
-	case k.other > k.First || now.Version != expected:
+	case k.interrupted() || now.Version != expected:
 		return ChangedSince, nil
 	case r.DryRun:
 		return Reverted, nil
