@@ -105,6 +105,7 @@ func (s *scene) logIn(context.Context, *Report) error {
 func (s *scene) profile(ctx context.Context, name string, length time.Duration) (wait func() error) {
 	var taking errgroup.Group
 	if s.Profiles != "" {
+		_, _ = s.admin.Do(ctx, http.MethodGet, s.proxy.URL+"/v1/caller", "") // a new connection would wait behind the crowd
 		taking.Go(func() error {
 			profile, err := s.admin.Do(ctx, http.MethodGet, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", s.proxy.URL, length.Seconds()), "")
 			if err != nil {

@@ -1,7 +1,5 @@
 package admit
 
-import "runtime"
-
 // Shares divides a proxy's cores among the kinds of work that are not operations.
 //
 // The first core is for operations, and Other may take half of it. Of the further cores, Writers may take
@@ -19,9 +17,6 @@ type Shares struct {
 // mostCores is how many cores the shares are reckoned from at most. A larger machine most likely runs more than this proxy.
 const mostCores = 7
 
-// Cores is how many the process may use. It is read before package runtimetune changes that setting.
-var Cores = runtime.GOMAXPROCS(0)
-
 func NewShares(cores int) Shares {
 	other := ofFirstCore(halfCore)
 	if cores == 1 {
@@ -29,7 +24,9 @@ func NewShares(cores int) Shares {
 	}
 	further := float64(min(cores, mostCores) - 1)
 	writers := max(further/3, halfCore)
-	return Shares{Arrivals: ofFurtherCores(further - writers), Writers: ofFurtherCores(writers), Other: other}
+	arrivals := ofFurtherCores(further - writers)
+	arrivals.untimed = 0.5 // garbage, and threads that wake or wait: journal/admitting-a-crowd.md
+	return Shares{Arrivals: arrivals, Writers: ofFurtherCores(writers), Other: other}
 }
 
 // Delays counts the times that work has had to wait.

@@ -36,6 +36,7 @@ const (
 type Throttle struct {
 	share     float64 // in cores
 	mayBorrow bool    // its share is not of the first core
+	untimed   float64 // what its work causes elsewhere in the process, as a part of its cost
 
 	mu sync.Mutex
 	fairQueue
@@ -176,7 +177,7 @@ func (t *Throttle) meter(cost time.Duration, now time.Time) {
 	}
 	t.spent += cost
 	if t.borrowing {
-		workAside.Add(int64(cost))
+		workAside.Add(int64(float64(cost) * (1 + t.untimed)))
 	}
 	if !t.borrowing && t.spent >= busyWork && t.mayBorrow {
 		t.borrowing = true
@@ -186,7 +187,7 @@ func (t *Throttle) meter(cost time.Duration, now time.Time) {
 
 var workAside atomic.Int64
 
-// WorkAside is how much work the throttles of this process have let through on borrowed processors.
+// WorkAside is the processor time of the work that the throttles of this process have let through on borrowed processors.
 func WorkAside() time.Duration { return time.Duration(workAside.Load()) }
 
 // borrow gives out the whole share, on processors of its own, for as long as there is much work.
