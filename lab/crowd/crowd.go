@@ -29,6 +29,8 @@ type Options struct {
 	// Watch is how long the crowd then watches all blocks, if at all. WholeStates has it ask for no changes.
 	Watch       time.Duration
 	WholeStates bool
+	// ClusterVersion is the newest if 0. An earlier release needs its own.
+	ClusterVersion uint8
 	// ProxyCores are those of the measured proxy, and OtherCores those of the other proxies and the buyers. See dev.Pinned.
 	ProxyCores, OtherCores string
 	// Profiles, if set, is a folder for profiles of the proxy's processor time.

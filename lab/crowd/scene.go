@@ -16,6 +16,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/lab/rest"
@@ -42,7 +43,7 @@ type scene struct {
 
 func (s *scene) start(ctx context.Context, _ *Report) (err error) {
 	s.cluster, err = dev.Start(ctx, dev.Options{
-		Binary: s.Binary, Dir: s.Dir, Regions: 3, Proxies: 2, TLS: true, NoDelays: true, Cores: s.coresOf,
+		Binary: s.Binary, Dir: s.Dir, Regions: 3, Proxies: 2, TLS: true, NoDelays: true, Cores: s.coresOf, ClusterVersion: format.Version(s.ClusterVersion),
 		Modules: map[string]string{shop.Module: shop.Source}, Args: []string{"--memory", fmt.Sprintf("%dMiB", s.MemoryMiB)},
 	})
 	if err != nil {

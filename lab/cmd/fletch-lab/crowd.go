@@ -36,6 +36,7 @@ hard limit on open files (ulimit -Hn) of 2,000 more than there are shoppers.`,
 	set.StringVar(&options.ProxyCores, "proxy-cores", "", "pin the crowd's proxy to this `list` of cores, as for taskset -c")
 	set.StringVar(&options.OtherCores, "other-cores", "", "pin the other proxies and the buyers to this `list`")
 	set.StringVar(&options.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
+	set.Uint8Var(&options.ClusterVersion, "cluster-version", 0, "start the cluster at this version, as an earlier release needs (default the newest)")
 	set.StringVar(&options.Profiles, "profiles", "", "write profiles of the proxy's processor time to this `folder`")
 	set.StringVar(&reportFile, "report", "", "write the result to this `file` too, as JSON")
 	command.AddCommand(&cobra.Command{
