@@ -31,3 +31,14 @@ In `TestWithoutALeaderOnlyHubsAskEverybody`, 100 proxies in five regions went fr
 
 Clusters of under 64 proxies ask directly, as before, and the simulator lowers that threshold. Everybody still asks everybody after a power cut, and while no majority answers.
 A proxy whose shelf lacks a voter also still asks all for [a proof](../docs/guarantees.md#a-freeze-through-a-recovery), if a request without a date needs one.
+
+## Restarts with 20 million objects
+That is 50,000 on a shelf. Nine real proxies in three regions each had so many, of 140 bytes, and the receipts of 130,000 writes. No clients ran meanwhile, links were not limited, and other work kept the machine half busy.
+Seconds from the start of the process, for three proxies each, with four to seven replicas:
+
+| | Takes requests | Holds its shelf again | Every voter is healthy |
+|---|---|---|---|
+| killed and restarted | 1.5, 2.4, 1.9 | 3.6, 5.0, 4.3 | 4.3, 5.0, 5.4 |
+| with an empty disk | 1.7, 1.6, 1.7 | 4.7, 4.5, 4.5 | 4.7, 4.9, 5.5 |
+
+The goals were 5 s and 10 s, so nothing was changed for this.
