@@ -32,7 +32,14 @@ type links struct {
 	Links
 	free    map[[2]int]time.Duration // when each way's queue will be empty
 	longest time.Duration            // of those queues, so far
+	queued  []*queuedMessage         // since the links were last set, in the order of sending
 	broken  []*brokenPair
+}
+
+type queuedMessage struct {
+	event
+	from *Machine
+	left bool // it has arrived, or is on other links
 }
 
 type brokenPair struct {
@@ -40,10 +47,37 @@ type brokenPair struct {
 	since        time.Duration
 }
 
-// SetLinks replaces the links between regions.
+// SetLinks replaces the links between regions. What waits in their queues goes on at the new speed.
 func (c *Cluster) SetLinks(l Links) {
 	c.tracef("links %s", brief(l))
 	c.links.Links, c.links.free = l, map[[2]int]time.Duration{}
+	waiting := slices.DeleteFunc(c.links.queued, func(q *queuedMessage) bool { return q.left })
+	c.links.queued = nil
+	for _, q := range waiting {
+		q.left = true
+		q.from.arrivals = grown(q.from.arrivals, q.to.machine.index)
+		q.from.arrivals[q.to.machine.index] = 0
+	}
+	for _, q := range waiting {
+		to := q.to.machine
+		c.carry(q.from, q.event, q.from.inOrder(to, c.now+c.delay(q.from, to)+c.queueing(q.from, to, q.message)))
+	}
+}
+
+// carry has a message arrive at some time, unless the links change before.
+func (c *Cluster) carry(from *Machine, e event, at time.Duration) {
+	if c.links.Mbit == 0 {
+		c.eventQueue.add(at, e)
+		return
+	}
+	q := &queuedMessage{event: e, from: from}
+	c.links.queued = append(c.links.queued, q)
+	c.After(at-c.now, func() {
+		if !q.left {
+			*q = queuedMessage{left: true}
+			c.deliver(e)
+		}
+	})
 }
 
 // LongestQueue is the longest that any link's queue has been.

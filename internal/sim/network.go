@@ -133,7 +133,7 @@ func (c *Cluster) send(p *process, id object.ProxyID, m wire.Message) {
 	default:
 		at = p.machine.inOrder(to.machine, at)
 	}
-	c.eventQueue.add(at, e)
+	c.carry(p.machine, e, at)
 }
 
 // reachable reports whether an atlas has an address for a proxy.

@@ -11,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -62,17 +61,12 @@ func TestARetiringShelfHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
 		s.SetLinks(narrowLinks)
 		retiring, longest := s.Shelf("osaka-2"), time.Duration(0)
 		s.Machine("seoul-1").Command(atlas.Command{Leave: []string{"osaka-2"}, Retire: true}, sim.Timeout, func(node.CommandResult) {})
-		story.Watch(s, func(l story.Sent[*wire.Parcel]) bool {
-			if parcel := l.Message.Parcel; parcel.Giver == retiring {
-				keys = slices.DeleteFunc(keys, func(key object.Key) bool { return slices.Contains(parcel.Keys(), key) })
-			}
-			return false
-		})
-		for end := s.Now() + 2*time.Minute; s.Now() < end && len(keys) > 0; s.Advance(100 * time.Millisecond) {
+		retired := func() bool { return s.Atlas().Shelf(retiring).State == atlas.Retired }
+		for end := s.Now() + 2*time.Minute; s.Now() < end && !retired(); s.Advance(100 * time.Millisecond) {
 			longest = max(longest, write())
 		}
-		if len(keys) > 0 || held < 150 || longest > 300*time.Millisecond {
-			t.Errorf("%d objects of %d are left, and a write waited %v", len(keys), held, longest)
+		if !retired() || held < 150 || longest > 300*time.Millisecond {
+			t.Errorf("the shelf had %d objects and is %v, and a write waited %v", held, s.Atlas().Shelf(retiring).State, longest)
 		}
 	})
 }
