@@ -35,6 +35,15 @@ def test_held_seats_are_bought_at_the_price_of_the_moment(t):
     t.advance(hours = 1)
     t.equal([t.get(BLOCK)[field] for field in ["free", "held", "sold", "map"]], [SEATS - 2, 0, 2, "c00000"])
 
+def test_a_picked_seat_goes_to_one_shopper(t):
+    t.equal(t.call(**hold("ann", 1, seat = 6))["seats"], [6])
+    t.rejects("that seat is taken", **hold("bob", 1, seat = 6))
+    for seats, seat in [(2, 7), (1, 0), (1, SEATS + 1), (1, "7")]:
+        t.rejects("no such seat", **hold("bob", seats, seat = seat))
+    t.call(**release("ann"))
+    t.call(**hold("bob", 1, seat = 6))
+    t.equal([t.get(BLOCK)[field] for field in ["free", "held", "map"]], [SEATS - 1, 1, "040000"])
+
 def test_a_block_sells_out_until_a_hold_expires(t):
     t.call(**hold("ann", MAX_SEATS))
     t.call(**checkout("bob", seats = MAX_SEATS))

@@ -286,6 +286,10 @@ var seatArgs = [...][]byte{[]byte(`{"seats":1}`), []byte(`{"seats":2}`), []byte(
 func (v visit) seats() []byte { return seatArgs[v.rand.IntN(len(seatArgs))] }
 
 func (v visit) seatsFor(seconds float64) []byte {
+	if v.from.PickedSeat > 0 && v.SeatsPerBlock <= shop.MaxNumberedSeats && v.Allotments == nil {
+		seat := 1 + int(min(v.rand.ExpFloat64()*v.from.PickedSeat, float64(v.SeatsPerBlock-1)))
+		return fmt.Appendf(nil, `{"seats":1,"seat":%d,"seconds":%g}`, seat, seconds)
+	}
 	return fmt.Appendf(nil, `{"seats":%d,"seconds":%g}`, 1+v.rand.IntN(len(seatArgs)), seconds)
 }
 

@@ -42,6 +42,7 @@ type Phase struct {
 	Roam           float64  `json:"roam,omitempty"`
 	Duplicate      float64  `json:"duplicate,omitempty"`
 	HoldFor        float64  `json:"hold_for,omitempty"`
+	PickedSeat     float64  `json:"picked_seat,omitempty"`
 	Sales          []Sale   `json:"sales,omitempty"`
 	Faults         []Fault  `json:"faults,omitempty"`
 }
@@ -111,6 +112,8 @@ func (p *Phase) check() error {
 		return errors.New("rates and skews cannot be negative")
 	case min(p.CrossEvent, p.Remote, p.Roam, p.Duplicate) < 0 || max(p.CrossEvent, p.Remote, p.Roam, p.Duplicate) > 1:
 		return errors.New("cross_event, remote, roam and duplicate are shares, from 0 to 1")
+	case p.PickedSeat < 0:
+		return errors.New("picked_seat cannot be negative")
 	case p.HoldFor < 0 || p.HoldFor > shop.MaxHoldTime.Seconds():
 		return fmt.Errorf("hold_for is from 0 to %g seconds", shop.MaxHoldTime.Seconds())
 	case len(p.CheckoutBlocks) > 2 || least < 1 || most < least || most > MaxCheckoutBlocks:
