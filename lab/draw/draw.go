@@ -36,6 +36,7 @@ func New(seed uint64, seconds int) (Pair, error) {
 	calm.Phases = d.phases(calm, seconds)
 	if !published(seed) && seconds <= mostSecondsWithHolds {
 		rng{rand.New(rand.NewPCG(seed, 1))}.abandonHolds(calm.Phases)
+		rng{rand.New(rand.NewPCG(seed, 7))}.pickSeats(calm.Phases)
 	}
 
 	rough := *calm

@@ -77,6 +77,17 @@ func (d rng) mix() workload.Mix {
 // mostSecondsWithHolds lets the lab fetch the receipts of all follow-ups before they expire.
 const mostSecondsWithHolds = 120
 
+// pickSeats has the shoppers of one workload in ten pick their seats on the map.
+func (d rng) pickSeats(phases []workload.Phase) {
+	if !d.chance(0.1) {
+		return
+	}
+	mean := d.magnitude(20, 400)
+	for i := range phases {
+		phases[i].PickedSeat = mean
+	}
+}
+
 // abandonHolds leaves some of the holds of one workload in five to expire. Each is then two writes, so it replaces two holds.
 func (d rng) abandonHolds(phases []workload.Phase) {
 	if !d.chance(0.2) {
