@@ -180,7 +180,7 @@ func (g *giver) viaCourier(offer *wire.Parcel) bool {
 	g.courier.addParcel(b, offer.Parcel.Objects, deferredMessage{to: to, write: func(at time.Duration) wire.Message { return g.stamp(offer, at) }})
 	g.pipeline.OnCommit(NewEntry, func() {
 		if g.router.Holder(taker) != to && g.open() {
-			g.resendTo(taker)
+			g.offer(shelf.Lane{Peer: taker}, offer.Parcel) // the news of the new leader has brought the earlier ones
 		}
 	})
 	return true
