@@ -11,8 +11,8 @@ import (
 //
 // Each of its messages names its beat: the longest that it will leave any voter without another. Every timer of a
 // follower is a multiple of that beat. It promises a lease of three, and campaigns after three and a half, or later
-// if the leader has lately been irregular. An idle leader's beat is heartbeatEvery, and so is any leader's in its first
-// second. A cause that fells one leader after another therefore gets one quick election, and then only slow ones.
+// if the leader has lately been irregular. An idle leader's beat is heartbeatEvery, and so is any leader's for a second
+// after an election. A cause that fells one leader after another therefore gets one quick election, and then only slow ones.
 //
 // A shorter beat shortens the lease, so it is only for groups on whose lease nothing rests: see Leased.
 
@@ -42,7 +42,7 @@ func (g *Group) NoteWork(done uint64, perBeat int) {
 	if p.windowAt != 0 {
 		worthwhile := (g.host.Now - p.windowAt) * time.Duration(perBeat) / time.Duration(max(done-p.before, 1))
 		// Followers go by the old beat until the next message, and would take more than two of those for silence.
-		p.beat = min(max(worthwhile, shortestBeat+2*g.host.Delay), 2*p.beat, heartbeatEvery)
+		p.beat = min(max(worthwhile, shortestBeat+g.host.Delay), 2*p.beat, heartbeatEvery)
 	}
 	p.windowAt, p.before = g.host.Now, done
 }
@@ -61,8 +61,10 @@ type cadence struct {
 	gap       time.Duration // the longest of late
 }
 
-// idleCadence is assumed of a leader that has yet to be heard.
-var idleCadence = cadence{gap: heartbeatEvery}
+// newCadence assumes that a leader has so far kept to its beat.
+func newCadence(announced time.Duration) cadence {
+	return cadence{announced: announced, gap: cmp.Or(announced, heartbeatEvery)}
+}
 
 func (c *cadence) note(gap, announced time.Duration) {
 	c.announced = announced
