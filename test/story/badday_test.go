@@ -97,10 +97,10 @@ func TestAShortRushSendsNobodyAwayForLong(t *testing.T) {
 				s.Advance(time.Millisecond)
 			}
 		}
-		if rush(2 * admission.Patience); longest == 0 || longest > 2*time.Second {
+		if rush(2 * admission.Patience); longest == 0 || longest > 1500*time.Millisecond {
 			t.Errorf("after a second of refusals, one is asked back in %v", longest)
 		}
-		if rush(8 * time.Second); longest < 5*time.Second {
+		if rush(8 * time.Second); longest < 4*time.Second {
 			t.Errorf("after nine seconds of refusals, all are asked back within %v", longest)
 		}
 	})

@@ -59,8 +59,8 @@ func (l *layout) doWithoutMissed(n *news) {
 	}
 }
 
-// staying lists the voters of a shelf that keep their places. One that is missed needs a free neighbour to lose it.
-func (l *layout) staying(s *atlas.Shelf) (staying []object.ProxyID) {
+// staying lists the voters of a shelf that keep their places, and those that are missed and have a free neighbour to take theirs.
+func (l *layout) staying(s *atlas.Shelf) (staying, relieved []object.ProxyID) {
 	taken := slices.Clone(s.Voters)
 	free := func(id object.ProxyID) bool { return !slices.Contains(taken, id) && !l.room.lacks(id, s) }
 	for _, id := range s.Voters {
@@ -70,9 +70,10 @@ func (l *layout) staying(s *atlas.Shelf) (staying []object.ProxyID) {
 		case voter.State > atlas.Down:
 		case slices.Contains(l.missed, id) && l.servesWithout(s, id) && slices.ContainsFunc(neighbours, free):
 			taken = append(taken, neighbours[slices.IndexFunc(neighbours, free)])
+			relieved = append(relieved, id)
 		default:
 			staying = append(staying, id)
 		}
 	}
-	return staying
+	return staying, relieved
 }
