@@ -65,6 +65,10 @@ These three were written after the fact.
 | [a-saturated-holder](a-saturated-holder.md) | why a slow region collapses its neighbours, what is mended, and what is not |
 | [real-delays](real-delays.md) | what jitter and loss between regions cost |
 | [patience](patience.md) | how long followers wait for a silent leader |
+| [beats](beats.md) | replacing a busy holder at the speed of the network |
+| [silence and overload](silence-and-overload.md) | why a stall must not shrink windows; shedding sales from a full proxy |
+| [missed voters](missed-voters.md) | replacing a dead voter in two seconds |
+| [survivors](survivors.md) | a rule for restarts after a region's loss, and why it was not built |
 | [leaving](leaving.md) | why a planned leave stalled as long as a crash, and a handover to the dead longer |
 | [rolling-deploys](rolling-deploys.md) | why a deploy collapsed 400 proxies; shelves that wait for a new proxy, and deltas of the atlas |
 | [overload](overload.md) | rationing a hot object without feeding the rush |

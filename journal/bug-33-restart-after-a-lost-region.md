@@ -23,4 +23,6 @@ Two look the same as in `TestDisksFromBeforeAShelfDoNotVoteAWriteAway`, where a 
 
 **Cost.** Some shelves have one more live replica while there are two regions. A shelf's report has a new field.
 
+**A rule that was not built.** Letting only the survivors count is safe, but [trades this outage for another](survivors.md).
+
 **An attempt that failed.** A witness outside the data folder ended such waits after a mere kill, and lost a write: see [bug 1](bug-01-two-old-disks.md).

@@ -1,0 +1,21 @@
+# Letting only a region's survivors count: safe, but not built
+
+## The problem
+After a region is lost, a shelf may have three live voters. If one restarts before there is a fourth, it is unsure, and the shelf waits for an operator ([bug 33](bug-33-restart-after-a-lost-region.md)).
+The two sure ones cannot know that it has not, together with the lost two, committed something and forgotten it.
+
+## The options
+The three could commit that only they count. `spec/rejoin.pml` has two forms of that, with two old disks. It models the time after that commit, and not the change itself.
+
+| A quorum is | Gains | Spin |
+|---|---|---|
+| all three, sure or not (`SURVIVORS=3`) | any restarts, even a power cut | holds |
+| two sure survivors and any third voter (`SURVIVORS=2`) | one restart at a time | holds |
+| either, or else any three sure voters, as today (`BREAK_ONLY_SURVIVORS`) | | **loses a write,** with one old disk |
+
+## Why neither is built
+The last line shows that the lost region must not count on its return, until the survivors have agreed. Two of those share a region.
+Suppose that Tokyo's cut ends just as Osaka's begins. Today Seoul's voter and Tokyo's two go on. Under either rule they wait for Osaka, and if that never returns, the shelf needs a recovery.
+
+So the rule trades one outage for another. The new one strikes with one region down at a time, where we promise to serve, and `confirm-disk` does not end it.
+The trade may be right where no fourth voter can be had, and the region has been gone for long. That needs a model of entering and leaving the rule, in two steps like a joint change.
