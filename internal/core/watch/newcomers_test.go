@@ -39,7 +39,8 @@ func TestWatchersWhoKeepComingShareTheRootsReads(t *testing.T) {
 func TestANewWatcherWhomTheTreeFailsIsServedBeforeSheIsStale(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key, proxy := s.Create("osaka-2"), s.Machine("virginia-2")
-		story.Intercept(s, func(l story.Sent[*wire.Publish]) bool { return l.To == proxy })
+		shows(s, time.Second, key, "0", proxy.Watch(key))
+		story.Intercept(s, func(l story.Sent[*wire.Subscribe]) bool { return l.From == proxy })
 		w := proxy.Watch(key)
 		if shows(s, 2*time.Second, key, "0", w); count(w, watch.Stale) > 0 {
 			t.Errorf("she was told %+v", w.Events)
