@@ -49,6 +49,8 @@ These three were written after the fact.
 | [pull](pull.md) | the placement that lost, in its best form |
 | [the-tree](the-tree.md) | what reversal, merging and batching each give at 400 proxies, and visits that share parcels at the hub |
 | [watches](watches.md) | streams along the tree whose root makes ordinary reads, and freshness by each proxy's own clock |
+| [changes](changes.md) | a stadium in one stream: patches of 14 bytes, which are shared by key and not by stream |
+| [new-watchers](new-watchers.md) | 300,000 watch a stadium: the tree proves first states, since visitors' reads filled the holder |
 | [tabs](tabs.md) | a stream that a browser's tabs share, and what HTTP/2 would have cost |
 | [read-leases](read-leases.md) | copies for readers in other regions: built, measured and taken out |
 

@@ -14,4 +14,4 @@ Found by: the review at 52a7f88
 
 **Cost.** Up to 20 reads a second at the holder, for each key and proxy, while watchers join. A proxy sends 128 far reads in a tick, so thousands of new keys at once take seconds to begin. A watched sale was not measured.
 
-**Not tried.** Each subscription could keep its own stamp, and pass the proof down the tree. That would spare the holder those reads.
+**Since then** those reads have filled a stadium's holder, and [the proof comes down the tree](new-watchers.md).

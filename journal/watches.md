@@ -129,7 +129,7 @@ Apart from them it was late by 10, in a run with half as many watchers in all.
 ## Left
 - Two accounts at all of 400 proxies can still fill a hub with absent keys. Others' new keys are then read by their own proxies, and come up to a second later.
 - The 64 MiB of values have no quota. A caller who may read 256 of the largest objects can take them.
-- Every state is sent whole. Seat maps could go as differences, as they do in the log.
+- Between proxies every state is sent whole. Clients get [changes](changes.md).
 
 ## A stream that stalls at the end
 A later run with 100,000 watchers failed in the same words: a watcher was live at its end, and lacked a write. Its generators were full again. We could not tell who was wrong,
