@@ -74,7 +74,9 @@ func TestFeedsLeaveANewHolderToTheTree(t *testing.T) {
 		key := s.Create("osaka-2")
 		streams := watchEverywhere(s, key)
 		s.Advance(3 * time.Second)
-		votes := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == replica.GroupID(s.Shelf("osaka-2")) })
+		votes := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == replica.GroupID(s.Shelf("osaka-2"))
+		})
 		s.Machine("osaka-2").Crash()
 		s.Advance(1500 * time.Millisecond)
 		votes.End()
