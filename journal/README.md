@@ -138,6 +138,12 @@ These three were written after the fact.
 | [core-costs](core-costs.md) | less CPU and garbage in the core |
 | [fewer-packets](fewer-packets.md) | what an operation sends at the peak, and what it need not |
 | [hot-holder](hot-holder.md) | what a visit costs a hot holder, and running its procedures ahead on another processor |
+| [direct-log](direct-log.md) | syncs that bypass the kernel's cache |
+| [the-crew](the-crew.md) | serving requests without a goroutine for each |
+| [the-shortcut](the-shortcut.md) | running procedures without the interpreter |
+| [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
+| [two-shelves](two-shelves.md) | why a region's objects stay on all its shelves |
+| [costs-and-floors](costs-and-floors.md) | each cost of an operation beside its floor, and what the next factor of two needs |
 | [capacity](capacity.md) | what all that comes to, in operations a second per core |
 | [large-fleets](large-fleets.md) | plans and pings that grew with the square of the fleet |
 | [endpoint-quotas](endpoint-quotas.md) | how much an endpoint that is down may pile up, and how that is dropped in seconds |
