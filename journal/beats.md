@@ -39,7 +39,18 @@ So single runs say little here. Three wrong guesses cost most of what was left:
 | the same runs before any fault | 629 and 509 ms |
 | `stolen-time`: all proxies stopped for 33 ms of every 100 | no election, no handover |
 
-The simulator gave 600 and 580 ms, and 758 and 890 before the last two guesses were mended. **The goal is not shown on real processes.** `stutter`, `surge` and a holder at four fifths of its capacity were not run.
+The simulator gave 600 and 580 ms, and 758 and 890 before the last two guesses were mended. **The goal is not shown on real processes.**
+With `--slowdown 2.8` it gave 1,144 and 1,207 ms. We did not measure what part of the holder's capacity that is.
+
+## Needless elections
+Simulated at 40 proxies, one run each. The two trees differ in other work too.
+
+| | Before | After |
+|---|---|---|
+| `stolen-time` | none | none |
+| `stutter` | none; checkout p99 5.2 s | one, of the stuttering holder; 0.7 s |
+
+But `stutter` left 0.4% of operations unanswered, against 0.02 to 0.12% before, which we have not traced. Our run of `surge` did not fill its proxies, and so shows nothing.
 
 ## Partners, not yet changed
 A new leader must fence its partners, which is slowest when a region is in trouble. We tried keeping no partners while a shelf is led abroad, and dropping them before a handover.

@@ -23,11 +23,17 @@ And a shelf that had lost three voters got a plan which it could not follow. So 
 | 26, before | 1.27% | 17.3 s |
 | 23 to 26 | 0.002 to 0.019% | 1.1 to 1.5 s |
 | 27 | 0.049% | 15.5 s. A shelf stopped at the last wave, and served within 2 s of that wave's return |
+| 33 and 34 | 0.003 and 0.013% | 1.1 and 1.2 s |
+| 31, 32 and 35 | **0.43, 0.57 and 8.6%** | 14.6 to 17.8 s |
+
+**So the goal, under 0.1% in four seeds of five, is missed:** only two of the five fresh seeds met it, with the final code. We did not trace the others. By their lists of victims, 31 and 35 lost the tree's root
+2 s before or after two proxies near it, which is sooner than a replacement ends, and 32 may have lost three voters at once. In 35 it was the sale's own shelf.
+Waiting for the leader's report may cost up to a second, and the pacing of moves takes a change for a repair only after 3 s. Those are the next two things to try.
 
 ## What cannot be had
 - **A stranded shelf also waits for other dead proxies,** since any may be the only [witness](witnesses.md) of a commit. It serves within 2 s of its last voter's return only if those are back too.
 - **A healthy shelf still waits for a stranded partner, if its own leader died within about 2 s of that partner's third voter.** The four dead may be the only ones who know that an object moved.
-  Later deaths cost nothing, since a stranded partner is dropped. Ending partnerships at the first lost voter does not help against deaths in one instant, and quick replacement covers the rest.
+  Later deaths cost nothing, since a stranded partner is dropped. Ending partnerships at the first lost voter does not help against deaths in one instant, so we did not build it.
 
 ## What it costs
 Nothing while all proxies run. A restart or pause of over 2 s now copies that proxy's replicas, where one of under 9 s did not: about 20 MB for the sale's holder in `brownout`.
