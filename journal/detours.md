@@ -24,6 +24,18 @@ That also serves a relay that falls silent. It is now bypassed 120 to 220 ms aft
 The detour reordered appends, Raft took each gap for a loss, and it sent up to 6.6 MB a second again on a link that carries 2.5. A full link differs in that bytes keep arriving at both ends.
 So a link is broken only after 500 ms of silence, or if the other end is searching too. A relay is still bypassed at once, since no appends go through relays.
 
+## Results
+These are single runs of [test/network](../test/network/main.go), with 8 to 16 real proxies on four shared cores. Every answer was checked.
+
+| Fault | Longest wait before | Now |
+|---|---|---|
+| A cut between a region's two proxies | 43 s | 0.7 s |
+| Large packets vanish between two regions | 25 s | 0.7 s |
+| One direction fails between Osaka and Frankfurt, with four proxies each | not run | 1.0 s |
+| A quarter of all connections between regions vanish | not recorded | 0.9 s |
+
+On a good day, a busy direct link carries a pong every 300 ms, and a busy relay's link one every 100 ms, where that was 100 ms and a round trip. Each frame is copied once more.
+
 ## Limits
 Snapshots and questions have connections of their own, which go through a tunnel at the detour's first proxy. That fails if this proxy cannot dial the target itself. A frame takes one detour at most, so a pair that only a chain of broken pairs connects stays apart.
 The simulator only imitates detours (`Cluster.Break`), since it does not run the transport.

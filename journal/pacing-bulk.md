@@ -30,5 +30,21 @@ The confirmations that pace a snapshot also say where to resume it. The sender k
 - **Small first pages for a recovery** took 82 pages in 20 short terms, and did not finish. A lost shelf's objects are out of service, so its survivors may always have one full page between them.
 - **Pacing the empty buckets of a new cluster** only cost entries.
 
+## Results
+These are single runs on ten real proxies, with 50,000 objects on each shelf, Reno, and links of 20 Mbit/s, on four shared cores. Tokyo is killed. Every answer was checked.
+
+| Case | Longest wait before | Now |
+|---|---|---|
+| As described | 73 s | 0.8 s |
+| No limit, but 1% of loss | 32 s | 0.8 s |
+| 100 Mbit/s | 23 s | 0.8 s |
+| Tokyo is drained instead | 67 s | 0.9 s |
+
+A replica that is rebuilt behind a link of 50 Mbit/s gets 48 of them (`slow_rebuild.py`).
+
+**Fast links.** A drain at 1,000 Mbit/s ended after about 12 s, as before, and its longest wait fell from 6.4 s to 0.5 s. But its objects took 11 s to move, where they had taken 7 s.
+Processors were short in those runs, and a window takes a wait for a processor for a queue too. Each window also starts at 16 KiB, which costs a few round trips.
+
 ## What is not paced or resumed
 A snapshot starts again under a new leader, whose state is another. Clients' large writes are not bulk, since somebody waits for them.
+Eight puts of 200 kB at a time still make small writes wait up to 2.4 s at 20 Mbit/s, and heartbeats wait behind them too.

@@ -33,7 +33,7 @@ func (r *record) print(c *cluster) {
 	}
 	fmt.Printf("The longest wait was %.2f s: %v.\nIn the logs:", r.slowest().wait().Seconds(), r.slowest())
 	logs := c.logs()
-	for _, line := range []string{"lost the quorum", "link lost", "a snapshot was not sent", "unfit"} {
+	for _, line := range []string{"planned=false", "lost the quorum", "link lost", "a snapshot was not sent", "unfit"} {
 		fmt.Printf(" %q %d;", line, strings.Count(logs, line))
 	}
 	fmt.Printf("\nThis program delivered %.2f%% of packets over 50 ms late. If that is much, it needs more cores.\n", 100*float64(c.wan.late.Load())/float64(c.wan.carried.Load()))

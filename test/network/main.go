@@ -103,11 +103,12 @@ func run(ctx context.Context, o options) error {
 		return err
 	}
 	played.print(c)
+	ended := time.Now()
 	if err := errors.Join(played.judge(o), c.awaitRepair(ctx)); err != nil {
 		c.printLogs()
 		return err
 	}
-	fmt.Println("OK")
+	fmt.Printf("OK, and all was repaired %.0f s later.\n", time.Since(ended).Seconds())
 	return nil
 }
 
