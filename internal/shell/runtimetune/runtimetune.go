@@ -49,6 +49,8 @@ const (
 	frequent = 5 * time.Second
 	// rushedRoom is how many times a busy heap's room a rushed one has.
 	rushedRoom = 4
+	// A heap is steady while less than one part in steadyGrowth of its room survives.
+	steadyGrowth = 10
 	// leastHeap is the least that the live heap is taken for, and the least room that it gets.
 	leastHeap = 8 << 20
 	// backstop is how many times its room the heap may grow before Go itself collects.
@@ -146,7 +148,10 @@ type collector struct {
 	scanned atomic.Uint64
 	// pressed is set if the last collection came soon after the one before, and rushed if it would have with a busy heap's room.
 	pressed, rushed atomic.Bool
-	began           time.Time // the last collection
+	// grown is how much more the last collection left than the one before. A heap that grows fast, as when a crowd
+	// connects, is not rushed: its garbage is soon over, and the room would stay resident.
+	grown int64
+	began time.Time // the last collection
 }
 
 func newCollector() *collector {
@@ -158,13 +163,16 @@ func newCollector() *collector {
 	// Enlarging pages can take seconds, and the next collection must not wait for it.
 	collected := make(chan struct{}, 1)
 	go func() {
-		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
+		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/live:bytes"}}
+		var left int64
 		for range c.due {
 			c.begin(time.Now())
 			adjust(func() { processors.borrowed += collectors })
 			runtime.GC()
 			metrics.Read(scan)
 			c.scanned.Store(scan[0].Value.Uint64())
+			live := int64(scan[1].Value.Uint64())
+			c.grown, left = live-left, live
 			adjust(func() { processors.borrowed -= collectors })
 			offer(collected)
 		}
@@ -184,7 +192,7 @@ func (c *collector) begin(now time.Time) {
 	if c.rushed.Load() {
 		since /= rushedRoom
 	}
-	c.rushed.Store(c.pressed.Load() && since < frequent)
+	c.rushed.Store(c.pressed.Load() && since < frequent && c.grown < int64(c.room(busyProfile, 0)/steadyGrowth))
 	c.pressed.Store(since < frequent)
 	c.began = now
 }

@@ -42,4 +42,8 @@ func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
 	if got := c.room(usualProfile, live); live+got >= c.limit {
 		t.Errorf("near the limit there is room for %d bytes", got)
 	}
+	c.limit, c.grown = 1<<30, int64(rushedProfile.ample/4)
+	if c.begin(now); c.room(usualProfile, live) != busyProfile.ample {
+		t.Error("a heap that grows fast is rushed")
+	}
 }
