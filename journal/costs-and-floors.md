@@ -22,7 +22,7 @@ The searches checked no history. The other runs did, and were right. **Two searc
 | [the crew](the-crew.md) | 4% when busy |
 | [a longer gap, asleep](pacing-by-load.md) | 25% when busy, with 8 ms |
 | reads wait half a round trip for an append | 566 to 530 µs on the simulator. Reads take 3 ms longer at the median, and 9 at p99. Real proxies were not measured without it |
-| four times the room for a heap that is collected often | not measured alone. The collector had 6.5% at capacity |
+| four times the room for a heap that is collected often | not measured alone. The collector had 6.5% at capacity. It raised the resident memory after a crowd's arrival, so a heap that grows fast no longer gets it |
 | writing to peers beside the core, on a second processor | not measured alone |
 
 Carried receipts were the surprise. With about 35 on each cart an operation allocated 48 kB, against 17 with four. Short profiles had hidden that. They are now left at home.
