@@ -40,6 +40,14 @@ func (l *lookahead) tick() {
 	l.offloads = l.speculation.Possible() && slices.ContainsFunc(l.replicas.shelves, func(s *shelfReplica) bool { return s.open() && s.executor.Swamped() })
 }
 
+// limitGap keeps a swamped holder's rounds close together. A visit needs five of them, and its batches are large anyway.
+func (l *lookahead) limitGap(gap time.Duration) time.Duration {
+	if l.offloads {
+		return min(gap, 2*helperPoll)
+	}
+	return gap
+}
+
 // takes reports whether some work should join the queue though there is room for it.
 func (l *lookahead) takes(m wire.KeyRouted) bool {
 	r, isOp := m.(*wire.OpRequest)
