@@ -144,6 +144,9 @@ These three were written after the fact.
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
 | [two-shelves](two-shelves.md) | why a region's objects stay on all its shelves |
 | [costs-and-floors](costs-and-floors.md) | each cost of an operation beside its floor, and what the next factor of two needs |
+| [rushes](rushes.md) | reads that merge by shelf, and a holder whose thread runs no procedures |
+| [early-rejections](early-rejections.md) | saying "sold out" without going to the block, exactly and for good |
+| [time-by-date](time-by-date.md) | checking `ctx.now` against the request's date, in place of a round trip |
 | [capacity](capacity.md) | what all that comes to, in operations a second per core |
 | [large-fleets](large-fleets.md) | plans and pings that grew with the square of the fleet |
 | [endpoint-quotas](endpoint-quotas.md) | how much an endpoint that is down may pile up, and how that is dropped in seconds |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -67,4 +68,16 @@ func TestADateInTheFutureMovesNoTimeAhead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOriginCorrectsADateThatIsALittleOld(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		s.Machine("virginia-2").Backdated = 1500 * time.Millisecond
+		asked, requests := s.Wall(), story.Watch(s, story.All[*wire.OpRequest])
+		s.MustPut("virginia-2", key, "1")
+		if lag := asked - requests.Seen[0].Message.Sent; lag > 500 {
+			t.Errorf("the date that it passes on lags by %d ms", lag)
+		}
+	})
 }
