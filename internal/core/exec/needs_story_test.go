@@ -178,17 +178,17 @@ func TestACostlyCallWhoseKeysKeepChangingDoesNotStarve(t *testing.T) {
 		targets := manyObjects(s, "tokyo-2", 250)
 		p, others := pointer(s, "osaka-2", targets...), pointer(s, "osaka-2", s.Create("osaka-2"))
 		turns := keepTurning(s, p, targets)
-		for i := range 300 { // so that it always has to wait for its turn
+		for i := range 600 { // so that it always has to wait for its turn
 			op := callOn(s, "follow_slowly", others)
-			op.Caller = object.Caller(1 + i%2)
-			s.After(time.Duration(i)*17*time.Millisecond, func() { s.Submit("osaka-3", op) })
+			op.Caller = object.Caller(1 + i%10)
+			s.After(time.Duration(i)*8*time.Millisecond, func() { s.Submit("osaka-2", op) })
 		}
 		s.Advance(500 * time.Millisecond)
 		s.Succeeded(s.Do("osaka-2", callOn(s, "follow_slowly", p)))
 		if len(*turns) > len(targets)*3/4 {
 			t.Errorf("the call ran only after %d of %d turns", len(*turns), len(targets))
 		}
-	})
+	}, story.Pull) // so that the pointer does not go to its targets
 }
 
 func TestACallThatCannotReachAnObjectStopsHoldingOthersUp(t *testing.T) {
