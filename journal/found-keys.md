@@ -16,6 +16,7 @@ Queues, wants, parcels and placement see only a longer list of keys. [exec/needs
 | Who gathers? | the origin, if the request is still at a quiet object of its region. Otherwise the shelf where it is | Always the origin: each miss of a far buyer would cost a crossing. Always the shelf: a checkout that names only its cart would pass the hot block's window, and would ask the block to come before going to it |
 | What if that window is full? | the holder commits the refusal | The origin cannot refuse, since a copy of the first try may still run. A mutation shows that it does |
 | How does it end? | after two misses, younger writers of its objects wait | A limit on rounds turns starvation into an error. Without either, a story's call ran only after all 250 writes of its pointer |
+| What if the keys come from the time? | an error, after three misses on unchanged objects | A refusal after 64 misses was built first. A tester showed that 64 crossings outlast any timeout, so such a follow-up never ended, and held up other writers for 3.8 s each |
 | What may it find? | for a user, what her rule lists. For a token, its prefixes | Trusting the module, as `ctx.later` does: one `need(read = [args["key"]])` would show every object to every shopper |
 
 ## The stadium

@@ -34,10 +34,10 @@ import (
 const (
 	// insistAfter is how many misses make a request insist. A single one is mostly chance, and no reason to hold up others.
 	insistAfter = 2
-	// maxTimedMisses ends an attempt that may be making its keys from the time, which nothing can hold still.
-	maxTimedMisses = 64
+	// maxTimedMisses ends a call that makes its keys from the time, which nothing can hold still. One such miss may be the turn of a minute.
+	maxTimedMisses = 3
 
-	keysKeepChanging = "the keys that the call needs keep changing; if they depend on ctx.now, let them change less often"
+	keysKeepChanging = "need: the keys depend on ctx.now, and change faster than their objects can be fetched"
 	turnedAway       = "the holder of an object that the call needs cannot take it now"
 )
 
@@ -45,6 +45,9 @@ const (
 // If they may not, the request either has ended here or should wait.
 func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (store, ended bool) {
 	x.vetFound(r, effects)
+	if effects.Lacking && w != nil && w.lastMiss.chasesTheClock(x.Shelf, r.Op, &effects.Outcome) {
+		fail(r, effects, 0, keysKeepChanging)
+	}
 	found, first := effects.Outcome.Found, r.Op.Found == 0
 	if len(found) > 0 && r.Judged == 0 {
 		x.Queues.release(r.Op.Keys)
@@ -55,12 +58,7 @@ func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (s
 		x.Env.Send(r.ReplyTo.Proxy, &wire.Needs{RequestID: r.ReplyTo.RequestID, Keys: found})
 		return false, true
 	}
-	missed := slices.ContainsFunc(r.Op.FoundKeys(), func(key object.Key) bool { return !slices.Contains(found, key) })
-	if effects.Lacking && r.Misses >= maxTimedMisses && effects.Outcome.Context != nil {
-		x.refuse(r, keysKeepChanging)
-		return false, true
-	}
-	if effects.Lacking && missed && r.Misses < math.MaxUint8 {
+	if effects.Lacking && missed(r.Op, found) && r.Misses < math.MaxUint8 {
 		r.Misses++
 	}
 	if op := r.Op.WithFound(found); op != r.Op {
@@ -79,14 +77,53 @@ func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (s
 func (x *runner) vetFound(r *wire.OpRequest, effects *object.Effects) {
 	for i, key := range effects.Outcome.Found {
 		if why := x.barred(r, key); why != "" {
-			outcome := object.Outcome{Status: object.Rejected, Error: true, Detail: why, Context: effects.Outcome.Context, Found: effects.Outcome.Found[:i]}
-			if r.Op.User != nil {
-				outcome.Detail = "need: failed"
-			}
-			*effects = object.Effects{Outcome: outcome, Fault: why}
+			fail(r, effects, i, why)
 			return
 		}
 	}
+}
+
+// fail turns a run into an error of its procedure, which has taken only so many of the keys that it found.
+func fail(r *wire.OpRequest, effects *object.Effects, taken int, why string) {
+	outcome := object.Outcome{Status: object.Rejected, Error: true, Detail: why, Context: effects.Outcome.Context}
+	outcome.Found = append(outcome.Found, effects.Outcome.Found[:taken]...)
+	if r.Op.User != nil {
+		outcome.Detail = "need: failed"
+	}
+	*effects = object.Effects{Outcome: outcome, Fault: why}
+}
+
+// lastMiss is what a waiter's last run saw, before it lacked an object.
+type lastMiss struct {
+	versions map[object.Key]object.Version
+	timed    int // runs in a row that found other keys though they saw the same objects
+}
+
+// chasesTheClock takes a run that lacks an object, and reports whether only the time keeps changing the call's keys.
+func (m *lastMiss) chasesTheClock(s *Shelf, op *object.Operation, run *object.Outcome) bool {
+	if run.Context == nil {
+		return false
+	}
+	versions, same := map[object.Key]object.Version{}, m.versions != nil
+	for _, key := range slices.Concat(op.Named(), run.Found) {
+		if o := s.Object(key); o != nil {
+			before, seen := m.versions[key]
+			same = same && (!seen || before == o.Version)
+			versions[key] = o.Version
+		}
+	}
+	m.versions = versions
+	if !same {
+		m.timed = 0
+	} else if missed(op, run.Found) {
+		m.timed++
+	}
+	return m.timed >= maxTimedMisses
+}
+
+// missed reports whether a run has had no use for an object that was gathered for it.
+func missed(op *object.Operation, found []object.Key) bool {
+	return slices.ContainsFunc(op.FoundKeys(), func(key object.Key) bool { return !slices.Contains(found, key) })
 }
 
 func (x *runner) barred(r *wire.OpRequest, key object.Key) (why string) {

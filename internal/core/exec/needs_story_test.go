@@ -44,8 +44,11 @@ def add_to(objects, keys, ctx):
     for key in keys:
         ctx.need(write = [key])[0].value += 1
 
+def chase_later(objects, args, ctx):
+    ctx.later(0, "p.chase_the_clock", write = [objects[0].key])
+
 def chase_the_clock(objects, args, ctx):
-    ctx.need(write = ["at/%d@%s" % (ctx.now, region) for region in ("osaka", "tokyo")])
+    ctx.need(write = ["at/%d@%s" % (ctx.now, region) for region in ("osaka", "frankfurt")])
 `
 
 func underBothPlacements(t *testing.T, play func(s *story.Stage)) {
@@ -261,10 +264,15 @@ func TestAFoundKeyMustBeWithinTheTokensPrefixesAndInAKnownRegion(t *testing.T) {
 	})
 }
 
-func TestACallThatMakesItsKeysFromTheTimeIsRefusedInTheEnd(t *testing.T) {
+func TestACallThatMakesItsKeysFromTheTimeEndsInAnError(t *testing.T) {
 	withPointers(t, func(s *story.Stage) {
-		if outcome := s.Do("osaka-2", callOn(s, "chase_the_clock", s.Create("osaka-2"))).Outcome; !outcome.Status.Refused() || !strings.Contains(outcome.Detail, "ctx.now") {
+		if outcome := s.Do("osaka-2", callOn(s, "chase_the_clock", s.Create("osaka-2"))).Outcome; !outcome.Error || !strings.Contains(outcome.Detail, "ctx.now") {
 			t.Errorf("%+v", outcome)
+		}
+		s.Succeeded(s.Do("osaka-2", callOn(s, "chase_later", s.Create("osaka-2"))))
+		s.Advance(3 * time.Second)
+		if counts := s.FollowUps("osaka-1", wire.FollowUpQuery{}).Counts; counts != (wire.FollowUpCounts{Failed: 1}) {
+			t.Errorf("as a follow-up it leaves %+v", counts)
 		}
 	})
 }
