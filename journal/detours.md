@@ -39,3 +39,5 @@ On a good day, a busy direct link carries a pong every 300 ms, and a busy relay'
 ## Limits
 Snapshots and questions have connections of their own, which go through a tunnel at the detour's first proxy. That fails if this proxy cannot dial the target itself. A frame takes one detour at most, so a pair that only a chain of broken pairs connects stays apart.
 The simulator only imitates detours (`Cluster.Break`), since it does not run the transport.
+
+A proxy that loses its large packets to all others has no detour. A tester saw a wait of 3.6 s then, and the status did not name it (`-regions osaka,tokyo,seoul -fault mtu:tokyo-1:all`). That was not traced.

@@ -48,3 +48,5 @@ Processors were short in those runs, and a window takes a wait for a processor f
 ## What is not paced or resumed
 A snapshot starts again under a new leader, whose state is another. Clients' large writes are not bulk, since somebody waits for them.
 Eight puts of 200 kB at a time still make small writes wait up to 2.4 s at 20 Mbit/s, and heartbeats wait behind them too.
+
+A tester drained a region over links of 20 Mbit/s that also had 2% of loss and queues of a second. An operation in the drain's first second waited 2.8 s. That was not traced.
