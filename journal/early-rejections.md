@@ -37,4 +37,4 @@ With production's thresholds that load starts no rush, since reads that merge at
 **What failed.** At first 28,000 shoppers gave up while the fleet was idle. They had been refused during the rush, with turns reckoned by the holder's pace. `Retry-After` is now bounded by how long refusals have lasted.
 
 ## Not done
-A transaction whose condition fails still visits, since an old value would make a right condition look wrong. So does a call that names its hot object first, or whose cart has an uncommitted change.
+A transaction whose condition fails still visits, since an old value would make a right condition look wrong. So does a call that names its hot object first, or whose cart has an uncommitted change, and a follow-up that uses `ctx.need`.

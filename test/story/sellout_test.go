@@ -198,6 +198,18 @@ func TestSharedReadsGoRoundAStopThatLosesThem(t *testing.T) {
 	}
 }
 
+func TestARefusedSharedReadCountsAsLost(t *testing.T) {
+	runSellOut(t, func(s *sellOut) {
+		s.hush()
+		asked := story.Intercept(s.Stage, func(l story.Sent[*wire.SharedRead]) bool { return l.From.Name == shopper })
+		read := s.Read(shopper, s.block)
+		s.Await("its shared read", asked.Any)
+		refusal := &wire.Answer{RequestID: asked.Seen[0].Message.ReplyTo.RequestID, Outcome: object.Outcome{Status: object.Overloaded}}
+		s.Inject(s.Machine(venue), s.Machine(shopper), refusal)
+		s.Finish(read)
+	})
+}
+
 func TestASharedReadFollowsAnObjectThatHasLeft(t *testing.T) {
 	runSellOut(t, func(s *sellOut) {
 		s.hush()

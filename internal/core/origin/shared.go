@@ -175,7 +175,7 @@ func (s *SharedReads) send(l *sharedLine) {
 			s.env.Send(to, &b.read)
 		}
 	}, func(reply wire.Message) bool {
-		if answer, answered := reply.(*wire.Answer); answered {
+		if answer, answered := reply.(*wire.Answer); answered && len(answer.Places) == len(b.read.Keys) {
 			s.answered(l, b, answer)
 		} else {
 			l.lostFor, l.lostAt = holder, s.env.Now
