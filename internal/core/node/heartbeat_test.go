@@ -54,3 +54,14 @@ func TestTheAtlasIsOfferedToProxiesThatLagButNotToAllAtOnce(t *testing.T) {
 		t.Errorf("it was sent %d times", n)
 	}
 }
+
+func TestWhileTheClusterStartsAProxyReportsToEveryVoter(t *testing.T) {
+	f := newFixture()
+	early := f.View.Edit()
+	early.Version = 11
+	f.Adopt(atlas.NewView(early))
+	newHeartbeat(f).report(nil, nil, nil, false)
+	if reports := takeSent[*atlas.Report](f); len(reports) != len(early.Voters) {
+		t.Errorf("%d of the voters have its report, and any of them may lead", len(reports))
+	}
+}

@@ -1,0 +1,14 @@
+# Bug 661: a power cut in a cluster's first seconds could keep it from starting
+
+State: fixed
+
+Found by: seed 6420 at aa3840ad
+
+**How it showed.** All proxies restarted before the atlas was first replicated, and another than the first was elected. Every proxy then said "the cluster is still starting", for good.
+
+**Cause.** Until that version, a proxy believes no news of the atlas's leader, since the first proxy's disk may be an old copy. So those that did not vote kept reporting to the first.
+That was harmless until the leader came to need most of the roll.
+
+**Fix.** Until then they report to every voter. The seed also passes if that begins only once it is stuck.
+
+**Test.** `TestWhileTheClusterStartsAProxyReportsToEveryVoter`.
