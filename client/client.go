@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -122,15 +121,4 @@ func baseURLs(urls []string) ([]string, error) {
 		bases[i] = strings.TrimRight(raw, "/")
 	}
 	return bases, nil
-}
-
-func newTransport(config *tls.Config) *http.Transport {
-	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: 5 * time.Second,
-		MaxIdleConnsPerHost: 256,
-		IdleConnTimeout:     30 * time.Second, // a firewall may forget one, and each would then cost an attempt
-		DisableCompression:  true,
-	}
 }

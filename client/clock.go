@@ -22,7 +22,7 @@ func clusterMillis() int64 { return time.Now().UnixMilli() + clockOffset.Load() 
 func (c *Client) send(req *http.Request) (*http.Response, error) {
 	c.reckoning.date(req)
 	sent := time.Now().UnixMilli()
-	resp, err := c.http.Do(req)
+	resp, err := c.roundTrip(req)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,11 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"io"
+	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -76,8 +80,8 @@ func TestOperationsThatWaitTogetherShareTheirProbes(t *testing.T) {
 		for range 100 {
 			all.Go(func() { _, _ = s.Put(t.Context(), "k", 1) })
 		}
-		if all.Wait(); s.probes.Load() != 3 {
-			t.Errorf("three proxies got %d probes", s.probes.Load())
+		if all.Wait(); s.probes.Load() != 1 {
+			t.Errorf("their proxy got %d probes", s.probes.Load())
 		}
 	})
 }
@@ -104,5 +108,27 @@ func TestTheWatchersOfAProxyDoNotAllComeBackTogether(t *testing.T) {
 	}
 	if slices.Max(stale)-slices.Min(stale) < 250*time.Millisecond || slices.Max(stale) > 550*time.Millisecond {
 		t.Errorf("they came back after %v to %v", slices.Min(stale), slices.Max(stale))
+	}
+}
+
+func TestAHandshakeEndsWithItsRequest(t *testing.T) {
+	lobby, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = lobby.Close() }()
+	c, err := client.New(client.Config{URLs: []string{"https://" + lobby.Addr().String()}, Token: "t"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, giveUp := context.WithCancel(t.Context())
+	go func() { _, _ = c.Get(ctx, "k") }()
+	waiting, err := lobby.Accept()
+	if giveUp(); err != nil {
+		t.Fatal(err)
+	}
+	_ = waiting.SetDeadline(time.Now().Add(8 * time.Second)) // before the handshake's own timeout
+	if _, err := io.ReadAll(waiting); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the client still waits for its handshake")
 	}
 }

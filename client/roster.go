@@ -66,23 +66,23 @@ func (r *roster) hear(proxy int, asked time.Time, served bool) {
 	}
 }
 
-func (r *roster) servedSince(proxy int, t time.Time) bool {
+func (r *roster) signsOf(proxy int) signs {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.signs[proxy].served.After(t)
+	return r.signs[proxy]
 }
 
 // judge says whether a proxy that has owed an answer since some time should be probed now, or has failed that test.
 // One probe does for all attempts that began before it. A proxy that has never been heard may be far, or have
-// a crowd to admit, so it is left alone until its attempt's place is needed.
+// a crowd to admit. A probe would add to that crowd, so it is only given until its attempt's place is needed.
 func (r *roster) judge(proxy int, asked time.Time, hedgeAfter time.Duration) (probe, silent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &r.signs[proxy]
-	probeAfter, allowed := max(hedgeAfter*3/10, 2*s.quickest), max(hedgeAfter/5, probeRoundTrips*s.quickest)
 	if s.heard.IsZero() {
-		probeAfter, allowed = (maxUnderWay-1)*hedgeAfter, hedgeAfter
+		return false, time.Since(asked) >= maxUnderWay*hedgeAfter
 	}
+	probeAfter, allowed := max(hedgeAfter*3/10, 2*s.quickest), max(hedgeAfter/5, probeRoundTrips*s.quickest)
 	if s.served.After(asked) {
 		asked = s.served
 	}

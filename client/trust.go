@@ -51,7 +51,7 @@ func followTrustFile(transport *http.Transport, path string, every time.Duration
 	if transport.TLSClientConfig != nil {
 		f.base = transport.TLSClientConfig
 	}
-	transport.DialTLSContext = f.dial
+	transport.DialTLSContext = whileWanted(f.dial)
 	_, err := f.read()
 	return err
 }

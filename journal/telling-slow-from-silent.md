@@ -14,7 +14,7 @@ Three of the rules each come from a case in which the plain idea fails on paper:
 
 - *Progress counts only at a pace that would finish in time.* Otherwise a path of 3 kB/s to the nearest proxies would hold a client for ever, as the attempt with `/readyz` did.
 - *A large copy first probes its own proxy.* On a link with a deep queue, the news of progress is seconds late. That probe is delayed as much, so the two can be compared.
-- *A proxy that was never heard is probed late.* When a proxy dies, its shoppers all wait in their next proxy's lobby. An early probe would double their handshakes.
+- *A proxy that was never heard is not probed.* When a proxy dies, its shoppers all wait in their next proxy's lobby. A probe would double their handshakes.
 
 The probe first took a token. But any request with a token that is no operation waits for a proof from the atlas's voters, and two tests rightly refused an exception. Without a token it needs no preflight either.
 
@@ -41,6 +41,9 @@ A client whose own link is dead now tries all its URLs, one a second, where it s
 A silent proxy is left after 0.5 s, where it was 1. Sooner is not safe for the cluster: a checkout from the other side of the world takes 0.25 s on a good day, and would be probed every time.
 
 ## What failed
+Probing a proxy that was never heard, after 2 s. A tester sent 4,000 real clients with four URLs at proxies on one core. They dialled 38,000 to 43,000 times, where the first release's dialled 11,000.
+Without that probe it is 14,000. The Go client now also ends a handshake whose request has been given up, which `net/http` would finish.
+
 Giving each client its own time for avoiding a proxy, from 5 to 7.5 s, so that they would not return together. A watch behind nine silent proxies was then stale for 15 s, where its test allows 13.
 Clients return with their next request anyway, which spreads them. So only watches have jitter, since they all notice a death at the same moment.
 

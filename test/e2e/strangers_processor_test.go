@@ -14,7 +14,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -124,15 +123,20 @@ func sendFlood(t *testing.T, victim *dev.Process) (wait func() (sent int64)) {
 // of the neighbour's, and a p99 within 100 ms of what it was. It adds that of SECURITY.md: the flood gets little more than its share of the cores.
 // That is half of one, unless it makes new connections at the clients' port.
 func withstands(t *testing.T, secure bool, flood func(ctx context.Context, victim floodTarget) (sent int64)) {
-	withstandsWithin(t, 0.5, secure, flood)
+	withstandsOn(t, 0, 0.5, secure, flood)
 }
 
-// arrivalsShare is that of new connections on this machine, as docs/operations.md states it.
-func arrivalsShare() float64 {
-	return []float64{0.5, 0.5, 4. / 3, 2, 8. / 3, 10. / 3, 4}[min(runtime.GOMAXPROCS(0), 7)-1]
+// firstCores lists the first few of the cores that this process may use.
+func firstCores(t *testing.T, count int) string {
+	status, err := os.ReadFile("/proc/self/status")
+	check(t, err)
+	first, err := strconv.Atoi(string(regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindSubmatch(status)[1]))
+	check(t, err)
+	return fmt.Sprintf("%d-%d", first, first+count-1)
 }
 
-func withstandsWithin(t *testing.T, share float64, secure bool, flood func(ctx context.Context, victim floodTarget) (sent int64)) {
+// withstandsOn gives the victim so many cores, or all for 0. The share is the flood's, by docs/operations.md.
+func withstandsOn(t *testing.T, machine int, share float64, secure bool, flood func(ctx context.Context, victim floodTarget) (sent int64)) {
 	if clients, peers, sends := strings.Cut(os.Getenv(floodVariable), " "); sends {
 		ctx, cancel := context.WithTimeout(t.Context(), floodTime)
 		defer cancel()
@@ -144,6 +148,10 @@ func withstandsWithin(t *testing.T, share float64, secure bool, flood func(ctx c
 	// A disk that stalls would show in the p99, and has nothing to do with a flood.
 	if memory := new(syscall.Statfs_t); syscall.Statfs("/dev/shm", memory) == nil && memory.Bavail > 1<<18 {
 		options.Dir = folderIn(t, "/dev/shm")
+	}
+	if machine > 0 {
+		cores := map[string]string{"osaka-1": firstCores(t, machine)}
+		options.Cores = func(proxy string) string { return cores[proxy] }
 	}
 	c := start(t, options)
 	trust, err := c.Site.ClientTLS()
@@ -234,7 +242,7 @@ func TestStrangersHandshakesAtThePeerPortLeaveAProxyToItsClients(t *testing.T) {
 
 func TestStrangersHandshakesOnADearCurveLeaveAProxyToItsClients(t *testing.T) {
 	hello := clientHello(t, tls.CurveP521)
-	withstandsWithin(t, arrivalsShare(), true, func(ctx context.Context, victim floodTarget) int64 {
+	withstandsOn(t, 2, 0.5, true, func(ctx context.Context, victim floodTarget) int64 {
 		return repeatHello(ctx, victim.clients, hello)
 	})
 }
@@ -242,7 +250,7 @@ func TestStrangersHandshakesOnADearCurveLeaveAProxyToItsClients(t *testing.T) {
 // The control for the test above.
 func TestStrangersHandshakesOnTheUsualCurveLeaveAProxyToItsClients(t *testing.T) {
 	hello := clientHello(t, tls.X25519)
-	withstandsWithin(t, arrivalsShare(), true, func(ctx context.Context, victim floodTarget) int64 {
+	withstandsOn(t, 3, 4./3, true, func(ctx context.Context, victim floodTarget) int64 {
 		return repeatHello(ctx, victim.clients, hello)
 	})
 }
@@ -289,7 +297,7 @@ func TestAWholeConsoleFileLeavesAProxyToItsClients(t *testing.T) {
 
 // Each connection is reset as soon as it is made.
 func TestSilentConnectionsLeaveAProxyToItsClients(t *testing.T) {
-	withstandsWithin(t, arrivalsShare(), false, func(ctx context.Context, victim floodTarget) int64 {
+	withstandsOn(t, 2, 0.5, false, func(ctx context.Context, victim floodTarget) int64 {
 		var sent atomic.Int64
 		var senders sync.WaitGroup
 		for range 64 {

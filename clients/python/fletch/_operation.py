@@ -121,7 +121,7 @@ class Operation:
         self._results: queue.SimpleQueue[tuple[Proxy, bytes | Failure]] = queue.SimpleQueue()
 
         self._under_way: dict[Proxy, Line] = {}
-        self._silent: set[Proxy] = set()  # those of them that have not even answered a probe
+        self._silent: set[Proxy] = set()  # those of them that were last judged so
         self._transfer = Transfer(hedge_after)
         self._asked: dict[Proxy, float] = {}
         self._losses: Losses = dict.fromkeys(proxies, 0.0)
@@ -215,8 +215,10 @@ class Operation:
         """Leaves out an attempt whose proxy is silent, or has served nobody for all of the operation's patience. Three of those would use up a short timeout.
 
         Such an attempt stays open. A proxy that is only busy serves others, and earns no more copies.
+        And while one that answers keeps the operation waiting, the silence of others is most likely the same wait.
         """
-        return sum(now - self._asked[p] < self._patience or p.served_at > self._asked[p] for p in self._under_way.keys() - self._silent)
+        taken = {p for p in self._under_way if now - self._asked[p] < self._patience or p.served_at > self._asked[p]}
+        return len(taken if any(p.heard_at > self._asked[p] for p in taken) else taken - self._silent)
 
     def _attempt(self, proxy: Proxy, request: Request, line: Line, transfer: Transfer, alone: bool) -> None:
         size = len(request.body or b"")

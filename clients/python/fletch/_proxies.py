@@ -53,13 +53,12 @@ class Proxy:
         """Says whether a proxy that has owed an answer since some time should be probed now, or has failed that test.
 
         One probe does for all attempts that began before it. A proxy that has never been heard may be far, or have
-        a crowd to admit, so it is left alone until its attempt's place is needed.
+        a crowd to admit. A probe would add to that crowd, so it is only given until its attempt's place is needed.
         """
         with self._lock:
             if self._quickest is None:
-                probe_after, allowed = (MAX_UNDER_WAY - 1) * hedge_after, hedge_after
-            else:
-                probe_after, allowed = max(0.3 * hedge_after, 2 * self._quickest), max(0.2 * hedge_after, PROBE_ROUND_TRIPS * self._quickest)
+                return "wait" if now - asked < MAX_UNDER_WAY * hedge_after else "silent"
+            probe_after, allowed = max(0.3 * hedge_after, 2 * self._quickest), max(0.2 * hedge_after, PROBE_ROUND_TRIPS * self._quickest)
             since = max(asked, self.served_at)
             if self.heard_at > since or now - since < probe_after:
                 return "wait"

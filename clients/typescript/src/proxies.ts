@@ -37,13 +37,12 @@ export function hear(proxy: Proxy, askedAt: number, served: boolean): void {
 /**
  * Says whether a proxy that has owed an answer since some time should be probed now, or has failed that test.
  * One probe does for all attempts that began before it. A proxy that has never been heard may be far, or have
- * a crowd to admit, so it is left alone until its attempt's place is needed.
+ * a crowd to admit. A probe would add to that crowd, so it is only given until its attempt's place is needed.
  */
 export function judge(proxy: Proxy, askedAt: number, hedgeAfterMs: number, now: number): "wait" | "probe" | "silent" {
-  const [probeAfterMs, allowedMs] =
-    proxy.quickestMs === undefined
-      ? [(maxUnderWay - 1) * hedgeAfterMs, hedgeAfterMs]
-      : [Math.max(0.3 * hedgeAfterMs, 2 * proxy.quickestMs), Math.max(0.2 * hedgeAfterMs, probeRoundTrips * proxy.quickestMs)];
+  if (proxy.quickestMs === undefined) return now - askedAt < maxUnderWay * hedgeAfterMs ? "wait" : "silent";
+  const probeAfterMs = Math.max(0.3 * hedgeAfterMs, 2 * proxy.quickestMs);
+  const allowedMs = Math.max(0.2 * hedgeAfterMs, probeRoundTrips * proxy.quickestMs);
   const since = Math.max(askedAt, proxy.servedAt);
   if (proxy.heardAt > since || now - since < probeAfterMs) return "wait";
   if (proxy.probedAt > since) return now - proxy.probedAt < allowedMs ? "wait" : "silent";
