@@ -25,6 +25,9 @@ Balance now compares holders, and one with a standing queue sheds from 1.25 time
 | after | 1.8% | none | 4.3 s |
 
 ## What is still wrong
+**`brownout` misses its goal on real processes.** On a quiet machine, 40 proxies answered everything, but checkouts had a p99 of 4.4 s and a longest wait of 6.7 s, with 26,084 answers of 429
+and the busiest proxy at 0.63 of a core (seed 9102, one run). The goal is 1.5 and 3 s. That tree still sent parcels several times, began a handover with a slow beat, and allowed turns twice as long.
+
 **When the processors are saturated, a fault still starts a collapse.** 15 real proxies and their generator shared four cores. With a sale of 800 a second, `brownout`'s longest wait was 5.2 s,
 and 1.7 s with all later changes and [that to partners](beats.md#partners-not-yet-changed). With 1,500, which filled the cores before any fault, 3% had no answer, and an operation came to cost 3.5 times as much.
 
