@@ -46,7 +46,8 @@ Two runs after them, with all processes on four cores of a busy machine, had 486
 - **We blamed that for eight lost leases.** They went on in fours, and the lab has four streams of whole states. Those were due over 64 KiB in each pass, so they were never told all, and got no heartbeat. A turn now grows with the keys.
 - **The buyers lost 15 ms.** The pacing of rounds took the writer's core for strain. Work on borrowed processors no longer counts.
 - **A map's first watcher was refused,** since only 64 of a user's keys could await their states. That is now 512. Her rate still pays for those that turn out absent, so what an account can keep up is unchanged,
-  but its first burst is eight times as large. She was also fined if she hung up before the states came. Her keys now stay watched until it is known which are absent.
+  but its first burst is eight times as large. With 300 accounts that took other shoppers' calls from 44 to 303 ms at p99, so new keys beyond 64 now share a rate at each proxy. Then it was 50 to 88.
+  She was also fined if she hung up before the states came. Her keys now stay watched until it is known which are absent.
 
 ## Left
 One goroutine writes, so a proxy with more than 12,000 to 14,000 busy watchers has passes of over 300 ms: about 1.2 s for 50,000. That is extrapolated, since a process here has 20,000 files.

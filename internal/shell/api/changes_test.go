@@ -147,6 +147,26 @@ func TestAStadiumsFirstWatcherMayHangUpBeforeItsStatesCome(t *testing.T) {
 	h.expect(h.send("GET /v1/caller", "", l.as("ann")), 200, "")
 }
 
+func TestACrowdOfAccountsCannotEachMakeUpAStadium(t *testing.T) {
+	t.Parallel()
+	var rate newKeyRate
+	taken := 0
+	for taken < 100 && rate.take(make([]object.Key, watch.MaxKeys), nil, time.Hour) == nil {
+		taken++
+	}
+	if taken != 4 {
+		t.Errorf("%d were let in at once", taken)
+	}
+	h := start(t, Config{})
+	l := h.login(admin.MaxLimit, 0)
+	h.listen(l.token("ann"), keyRange("public/", 0, watch.MaxKeys))
+	h.server.streams.mu.Lock()
+	h.server.streams.newKeys.paidAt += time.Hour
+	h.server.streams.mu.Unlock()
+	h.expectQuota(l.token("eve"), keyRange("public/", 1000, freeNewKeys+1), "nobody else watches")
+	h.listen(l.token("bob"), keyRange("public/", freeNewKeys, watch.MaxKeys))
+}
+
 func TestGroupsOfKeysThatAreRefused(t *testing.T) {
 	t.Parallel()
 	h := start(t, Config{})

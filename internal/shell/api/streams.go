@@ -29,6 +29,7 @@ type streams struct {
 	arrivals []*stream             // that the writer has not seen
 	seats    admit.Ledger[*stream] // from open until forget, or until it has to give way
 	quotas   watchQuotas
+	newKeys  newKeyRate
 	writing  bool
 }
 
@@ -77,7 +78,11 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 	s.changes = x.Query("changes") == "true"
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if p := ss.quotas.check(s.owner, x.Identity != nil, keys, ss.topics); p != nil {
+	p := ss.quotas.check(s.owner, x.Identity != nil, keys, ss.topics)
+	if p == nil && x.Identity != nil {
+		p = ss.newKeys.take(keys, ss.topics, now)
+	}
+	if p != nil {
 		ss.server.metrics.overWatched.Inc()
 		return nil, p
 	}

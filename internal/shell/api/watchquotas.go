@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
@@ -14,7 +16,33 @@ const (
 	// and shared with other watchers. But any number fit a pattern with a *, and each costs every proxy
 	// on the way to its bucket. A key counts as absent until its first state has come.
 	absentKeysPerUser = watch.MaxKeys
+	// A crowd of accounts could make up that many each at the same moment, before any has paid. So beyond freeNewKeys
+	// in a watch, the keys that nobody watches here share one rate. It is enough for the first watchers of several stadiums at once.
+	freeNewKeys               = 64
+	newKeyEvery, newKeysBurst = 2 * time.Millisecond, 4 * time.Second
 )
+
+// newKeyRate is that rate. streams.mu guards it.
+type newKeyRate struct{ paidAt time.Duration }
+
+// take charges for a user's watch, or tells why it must wait.
+func (r *newKeyRate) take(keys []object.Key, topics map[object.Key]*topic, now time.Duration) *problem.Problem {
+	charged := -freeNewKeys
+	for _, key := range keys {
+		if topics[key] == nil {
+			charged++
+		}
+	}
+	if charged <= 0 {
+		return nil
+	}
+	paidAt := max(r.paidAt, now) + time.Duration(charged)*newKeyEvery
+	if paidAt > now+newKeysBurst {
+		return problem.RateLimited.Because("users have begun too many watches here of over %d keys that nobody else watches", freeNewKeys)
+	}
+	r.paidAt = paidAt
+	return nil
+}
 
 // watchQuotas has the keys that each caller watches. streams.mu guards it.
 //
