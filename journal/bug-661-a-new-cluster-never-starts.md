@@ -9,6 +9,7 @@ Found by: seed 6420 at aa3840ad
 **Cause.** Until that version, a proxy believes no news of the atlas's leader, since the first proxy's disk may be an old copy. So those that did not vote kept reporting to the first.
 That was harmless until the leader came to need most of the roll.
 
-**Fix.** Until then they report to every voter. The seed also passes if that begins only once it is stuck.
+**Fix.** Until then they also report to whoever is said to lead.
+Reporting to every voter worked too, but added messages to every start, which upset `TestAProxyThatHasHeardOnlyLateMessagesCallsNoGoodIDInvalid`: its write then rightly succeeded.
 
-**Test.** `TestWhileTheClusterStartsAProxyReportsToEveryVoter`.
+**Test.** `TestWhileTheClusterStartsAProxyReportsToWhoeverIsSaidToLead`.
