@@ -9,7 +9,8 @@ Found by: seed 6420 at aa3840ad
 **Cause.** Until that version, a proxy believes no news of the atlas's leader, since the first proxy's disk may be an old copy. So those that did not vote kept reporting to the first.
 That was harmless until the leader came to need most of the roll.
 
-**Fix.** Until then they also report to whoever is said to lead.
-Reporting to every voter worked too, but added messages to every start, which upset `TestAProxyThatHasHeardOnlyLateMessagesCallsNoGoodIDInvalid`: its write then rightly succeeded.
+**Fix.** If the cluster has not started after twenty reports, they go to every voter. An ordinary start has no further messages.
 
-**Test.** `TestWhileTheClusterStartsAProxyReportsToWhoeverIsSaidToLead`.
+**What failed.** Reporting to whoever is said to lead. Nobody says so, since no proxy keeps such news.
+
+**Test.** `TestWhileTheClusterStartsAProxyReportsToEveryVoter`.

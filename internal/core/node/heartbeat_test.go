@@ -55,18 +55,15 @@ func TestTheAtlasIsOfferedToProxiesThatLagButNotToAllAtOnce(t *testing.T) {
 	}
 }
 
-func TestWhileTheClusterStartsAProxyReportsToWhoeverIsSaidToLead(t *testing.T) {
+func TestWhileTheClusterStartsAProxyReportsToEveryVoter(t *testing.T) {
 	f := newFixture()
 	early := f.View.Edit()
 	early.Version = 11
 	f.Adopt(atlas.NewView(early))
 	h := newHeartbeat(f)
-	h.rumoured = 5
+	h.reports = 20
 	h.report(nil, nil, nil, false)
-	for _, sent := range f.sent {
-		if _, is := sent.Message.(*atlas.Report); is && sent.To == 5 {
-			return
-		}
+	if reports := takeSent[*atlas.Report](f); len(reports) != len(early.Voters) {
+		t.Errorf("%d of the voters have its report, and any of them may lead", len(reports))
 	}
-	t.Error("the proxy that is said to lead gets no report")
 }
