@@ -40,6 +40,7 @@ Leaving out the timed work was not enough, since garbage and waking threads add 
 ## What failed
 - Closing a connection that the door refused, as before. Its client only comes back, so it now waits.
 - Serving the newest first after 1.5 s in place of 5, since a watch gives up after 3. With 4,000 watchers and one core, p99 was 11.1 s against 10.9.
+- Letting a crowd's garbage earn the heap four times the room, as a rush of operations does. An idle connection then measured 44 KiB.
 - A B-tree for the ledger of connections took 2.6 µs for each request of a balancer. Lists by amount take 1.2.
 
 ## The price, and what is left

@@ -186,13 +186,17 @@ func newCollector() *collector {
 	return c
 }
 
+// CrowdArriving is set while handshakes make much garbage. That passes within seconds, and a heap
+// that had been given a rushed one's room would keep it, and so double the memory of each connection.
+var CrowdArriving atomic.Bool
+
 // begin notes the start of a collection.
 func (c *collector) begin(now time.Time) {
 	since := now.Sub(c.began)
 	if c.rushed.Load() {
 		since /= rushedRoom
 	}
-	c.rushed.Store(c.pressed.Load() && since < frequent && c.grown < int64(c.room(busyProfile, 0)/steadyGrowth))
+	c.rushed.Store(c.pressed.Load() && since < frequent && !CrowdArriving.Load() && c.grown < int64(c.room(busyProfile, 0)/steadyGrowth))
 	c.pressed.Store(since < frequent)
 	c.began = now
 }

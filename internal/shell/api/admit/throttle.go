@@ -196,6 +196,10 @@ func (t *Throttle) borrow() {
 		runtimetune.BorrowProc()
 		defer runtimetune.ReturnProc()
 	}
+	if t.untimed > 0 {
+		runtimetune.CrowdArriving.Store(true)
+		defer runtimetune.CrowdArriving.Store(false)
+	}
 	t.change(func() { t.cores = t.share })
 	for busy := true; busy; {
 		time.Sleep(time.Second)
