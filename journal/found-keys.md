@@ -33,6 +33,8 @@ Queues, wants, parcels and placement see only a longer list of keys. [exec/needs
 | front rows first | 10,000 | 10,000 | 308 | 541 |
 | the same, with the holder killed | 10,000 | 10,118 | 300 | 1,007 |
 
+A later run of the 1,000, which shared its cores with a second cluster, had a p99 of 365 ms block by block, and 694 ms with front rows first.
+
 The first guess for the 1,200 ms was that all 200 waiters ran again at each block. They did not, since those behind one that insists are not run. But a queue
 of over 64 is gone over only every 40 ms, on the assumption that its waiters lack other objects. Now it is also gone over when one that insists leaves.
 
