@@ -46,3 +46,6 @@ Leaving out the timed work was not enough, since garbage and waking threads add 
 ## The price, and what is left
 A flood of new connections can take two cores of four, where it took half of one. On two cores a crowd gets in no faster than before.
 The package has one kind of caller, but it has grown. The peer port, uploads, answers and the watches' quotas still keep their own books.
+
+Two attacks have become worse, and the cause is not known. On four cores that six proxies shared with the attacker, `many-names` and `crowd-strangers` missed their limits for p99 in two runs of two. The first release met them there, in one.
+With `many-names` the neighbour's p99 was 211 and 266 ms, against 94. No operation failed, and there was no election.
