@@ -33,6 +33,7 @@ If a follower has much less spare memory than its leader, a backlog can take it 
 | **Each step names the IDs that the last step's response listed** | Chosen. A late copy finds nothing. It costs 16 bytes a follow-up, each way |
 
 A step is 4,096 follow-ups and one commit, and all shelves go at once.
+At first a step judged the state by the committed index alone. A reader saw that a drop of failed ones then took one whose retry was on its way to commit.
 
 ## Measured
 Five real proxies in five regions, on a machine with a load of 70, once. An unregistered endpoint took 499,968 messages. Its next call got 429,

@@ -242,7 +242,7 @@ func (c *Cluster) FollowUps(at string, q node.FollowUpQuery) node.FollowUpPage {
 
 // DropFollowUps asks the machine to drop follow-ups in bulk.
 func (m *Machine) DropFollowUps(choice node.FollowUpChoice, timeout time.Duration, done func(node.Dropped)) {
-	ledger, drop := &m.cluster.followUps, &bulkDrop{target: choice.For, until: forever}
+	ledger, drop := &m.cluster.followUps, &bulkDrop{target: choice.For, failed: choice.State == wire.Failed, until: forever}
 	ledger.drops = append(ledger.drops, drop)
 	ask(m, timeout, node.Dropped{Status: object.Unavailable}, node.Dropped{Status: object.Unavailable}, func(dropped node.Dropped) {
 		if dropped.Status == object.Succeeded {

@@ -16,11 +16,7 @@ const (
 func (s *Schedule) drop(request *wire.DropRequest) {
 	response := &wire.DropResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID}
 	for _, id := range request.IDs {
-		e := s.index.find(withID(id, request.Choice.State))
-		if e == nil {
-			continue
-		}
-		if carrier := s.leader.Draft.Objects.Get(e.carrier); carrier != nil && carrier.FollowUp(id) != nil {
+		if e := s.index.find(withID(id, request.Choice.State)); e != nil && s.keepsItsState(e) {
 			s.keeper.Finish(e.carrier, id)
 			response.Dropped++
 		}
@@ -39,4 +35,14 @@ func (s *Schedule) drop(request *wire.DropRequest) {
 	}
 	// A new entry, even an empty one, shows that no other leader has follow-ups that this one lacks.
 	s.leader.OnCommit(custody.NewEntry, func() { s.env.Send(request.ReplyTo.Proxy, response) })
+}
+
+// keepsItsState reports whether the draft still has a follow-up, as failed or as pending as the index does.
+func (s *Schedule) keepsItsState(e *entry) bool {
+	carrier := s.leader.Draft.Objects.Get(e.carrier)
+	if carrier == nil {
+		return false
+	}
+	now := carrier.FollowUp(e.ID)
+	return now != nil && now.Progress.Failed == e.Progress.Failed
 }

@@ -92,3 +92,23 @@ func TestABulkDropNamesAShelfThatDoesNotAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestABulkDropOfFailedOnesSparesOneWhoseRetryHasYetToCommit(t *testing.T) {
+	run(t, func(s stage) {
+		key := s.Create("osaka-2")
+		s.receive(followup.Result{Error: "gone", Final: true}, time.Millisecond)
+		s.Succeeded(s.Do("osaka-2", s.tell(key, "gone")))
+		s.Advance(time.Second)
+		s.hangEndpoints()
+		failed := s.list(wire.Failed).Found[0]
+		naming := story.Intercept(s.Stage, func(m story.Sent[*wire.DropRequest]) bool { return len(m.Message.IDs) > 0 })
+		s.Machine("osaka-1").DropFollowUps(node.FollowUpChoice{State: wire.Failed}, 2*time.Second, func(node.Dropped) {})
+		s.Await("the step that names it", func() bool { return len(naming.Seen) > 0 })
+		naming.End()
+		s.Step(s.Machine("osaka-2"), failed, object.RetryFollowUp, func(node.Answer) {})
+		s.Advance(2 * time.Millisecond)
+		naming.Deliver(s.Stage)
+		s.Advance(time.Second)
+		s.expectCounts(wire.FollowUpCounts{Pending: 1})
+	})
+}
