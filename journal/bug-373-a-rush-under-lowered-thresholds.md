@@ -13,6 +13,6 @@ But the disk sticks only after this check, and that holder had been elected 0.3 
 The key had moved, so each retry waited 300 ms for the archive that it had left behind. Two waiters of each origin came to 30 writes a second, steadily, until the time was up.
 With either threshold as in production the seed passes, and with two others put back it still fails. Production's thresholds allow 54,000 such searches a second.
 
-**Fix.** A seed that has both a rush and lowered thresholds gets the time that two waiters of each origin need for it: `rushAllowance`. That is under one seed in a hundred. All others keep their limit.
+**Fix.** A seed that has both a rush and lowered thresholds gets the time that two waiters of each origin need for it: `rushAllowance`. It gets that only while the backlog keeps falling by ten a second. That is under one seed in a hundred. All others keep their limit.
 
 **Test.** `TestOnlyARushUnderLoweredThresholdsGetsMoreTime`.

@@ -425,3 +425,42 @@ Each verdict is by somebody who did not write the change, and mostly by reading.
 | `TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack` | same, at each version | At version 2 a minority refuses the deploy of its set-up | A second opinion found that its first form skipped the search of the logs for crashes, and took a refused token at version 1 too. Both are put back. At 2 a refused deploy must have had no effect |
 | `TestARecoveryThatIsReviewedRevivesNothingUntilItIsApproved` (new) | same | It took the status's advice before the second shelf was stranded | Only its set-up waits sooner |
 | `TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes`, `TestARetiredShelfDoesNotComeBackWithItsDisks` | same, at each version | Witnesses hid two breakages from them | Stricter |
+
+## From 6a6b18be on
+Each verdict is by somebody who did not write the change, by reading alone, up to bce6f256. Tests that only lost a `knownbug` mark, gained a demand or followed a signature are not listed.
+
+**These are weaker.**
+
+| What | What is no longer checked |
+|---|---|
+| The simulator's `rushAllowance`, and `TestAHolderWhoseDiskIsStuckHandsOverWhileProxiesLeave` (an expected failure, removed) | That a seed with a rush and lowered thresholds finishes in 90 s. It gets up to 133 s more with nine proxies, even if the room for waiters is not among those lowered, as long as ten operations finish each second. No test runs the seed of bug 373 |
+| The simulator's operator, `confirmForLostWitnesses` | A sure candidate's needless wait for a lost witness. The operator now ends that too, as the status advises |
+| `TestRoundsAreSpacedOnlyUnderAHeavyLoad` | The size of the full gap, which rose from 4 ms to 12 and is now compared with its own constant, and that it comes within a second. It gets 20 windows, which is 6 s |
+| `TestAShelfAndAnObjectHaveRoomForOnlySoMany`, `TestACallOnAFullShelfCanRunThoughItMakesTwoOthers` | One limit for calls and messages together, and that a call may always run. One that sends to a full endpoint is now refused, as `TestEachEndpointHasItsOwnQuota` demands |
+| `TestAWriteAlongAnOldArrowToAStrandedObjectIsUnknownOnceAndThenRefused` (was an expected failure) | That the first try is refused. The argument of bug 43 is sound, but shows a price, not an impossibility |
+| `TestWithoutRefereesACallWaitsUntilTheClocksAgree` (was an expected failure) | That the call runs while a clock is ahead. The argument of bug 224 is sound: the two cases cannot be told apart |
+| `TestAThirdRegionWritesObjectsFromBothSidesOfACut` (was an expected failure) | A cut with no detour. The simulator imitates the detour, so only the tests of the transport and of real networks reach the fix |
+| `TestAWaitForTheThrottleEndsWithTheTimeout` (was an expected failure) | A new connection's first request |
+| The two tests of a flood from ever new addresses (were expected failures) | A joiner is kept only through 63 later arrivals, not 200. With 512 places the clients' flood is silent; one with hellos gets 4,096 |
+| `TestAFloodFromManyAddressesShutsNoNewcomerOut` | That a newcomer has a place at once. She may wait 2 s |
+| `TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrItsTimeIsUp` | A refusal after 7.5 s. The limit rose from 5 s to 30 s, and is tried at 50 s |
+| Three floods of new connections in strangers_processor_test.go | That they get under 0.9 cores of any machine. Two are held to that on two cores, and the usual curve to 1.73 of three. None runs on four or more |
+| `TestAUserCanWatchOnlySoManyAbsentKeys`, `TestAWatchMayHave64KeysOfTheGreatestLength` | A user may watch 512 absent keys, not 64. The most keys no longer fit at the greatest length |
+| `TestASilentHolderGetsOnlyProbesButNeverNone` | That what a silent holder gets shrinks to one. The rule has changed |
+| `TestAGuessIsUsedOnlyIfAllThatTheCallSawWasRight` | That a call is told the time of its turn. It may keep one from 100 ms before |
+
+**These are as strict.**
+
+| What | Why |
+|---|---|
+| `TestSpacingRoundsDoesNotLoseTheCoresAlarm` | Its core now asks for the gap that the burst used to cause. It also runs on one processor |
+| `TestWorkTakesTime` | The same factors show that simulated work takes time. It times checkouts, and says nothing of reads any more |
+| `TestNoPowerCutStopsTheStart`, `TestFrequentCollectionsGetMoreRoomWithinTheLimit`, `TestReadsOfADistantHotObjectPassItsFullHoldersWindow` | The old cases stay, beside new ones |
+| The simulator's measure of a freeze | It is taken off a true time, and is now one itself |
+| The simulator's history and `judgeShortage`, `TestGoldenDigests` | They follow found keys. Version 1's golden files are unchanged |
+| Four stories of the check of the time | Their clients backdate, so they still reach the voters' check, with the same limits |
+| `TestAnEchoFromBeforeARestartIsNotBelieved`, `TestALeaseAfterAFreezeRestsOnNoStampFromBefore` (new), `TestACrowdAtTheThrottleDoesNotSilenceTheStreams` | Only their set-up follows the product |
+| The other tests of strangers' places, and of watches that are refused | The same demands, at the new limits |
+| The three clients' tests of slow links, and their scripted proxies | Shared scenarios move real bytes and count copies. A question about progress is no attempt |
+| `TestThePageIsUpToDate` and the other tests of the figures | They leave out only what is no longer made or kept in the repository |
+| Breakages whose source text has moved | They follow their code. That each is still caught was not tried |

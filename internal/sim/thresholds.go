@@ -65,6 +65,18 @@ func (p *Plan) rushAllowance() time.Duration {
 	return time.Duration(p.Load.Rush) * turn / time.Duration(leastWaiters*p.Regions*p.Proxies)
 }
 
+// drainsSteadily spends that allowance, but only while a hundred operations, or all that are left, finish in every ten seconds.
+func (t *trial) drainsSteadily() bool {
+	const step, least = 10 * time.Second, 100
+	for end := t.now + t.plan.rushAllowance(); t.now < end && t.clients.busy > 0; {
+		goal := max(t.clients.busy-least, 0)
+		if !t.Until(step, func() bool { return t.clients.busy <= goal }) {
+			return false
+		}
+	}
+	return t.clients.busy == 0
+}
+
 // slowDown makes every proxy's rounds long until the storm is over, so that work queues up. That
 // is a fault: proxies may find themselves unfit, and hand their shelves over.
 func (t *trial) slowDown() {

@@ -15,7 +15,7 @@ func (h *harness) expectThrottled(t *testing.T) {
 }
 
 func TestOrdinaryOperationsNeverWaitForTheThrottle(t *testing.T) {
-	h := start(t, Config{})
+	h := start(t, Config{Limits: Limits{Cores: 1}}) // on which all work shares one throttle
 	w := h.dial(t)
 	h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
 	h.server.shares.Other.Choke(time.Hour)

@@ -82,7 +82,11 @@ func TestAWaitForTheThrottleEndsWithTheTimeout(t *testing.T) {
 		w := h.dial(t)
 		h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
 		h.server.shares.Other.Choke(time.Hour)
+		began := time.Now()
 		h.expect(w.say(text).reply(), status, "")
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the answer took %v", took)
+		}
 		h.server.conns.CloseAll()
 	}
 }
