@@ -37,3 +37,19 @@ The two cases that ranks would settle, a lost express give and an object that wa
 ## Pages travel apart from the links
 A page has megabytes, and on a link it would hold up Raft's messages. So keepers are asked over connections of their own, and the core's thread only appends to a buffer.
 The price is that those connections are not relayed: a proxy that cannot reach any keeper of a shelf directly reports it as unreached.
+
+## Measured
+`peak` at 3,000 operations a second, on six proxies that shared three cores of a busy machine with the load. Each cell has three seeds. The feed had all keys, and one consumer.
+
+| | No feed | A feed |
+|---|---|---|
+| CPU for an operation, µs | 464, 521, 511 | 466, 514, 520 |
+| Checkouts' p99, ms | 109, 107, 104 | 108, 94, 113 |
+| Wide-area bytes for an operation | 646, 647, 644 | 697, 703, 690 |
+| Lag at p99, ms | | 165, 149, 164 |
+
+The noise in CPU is larger than the feed's cost, and at this load much of the cost is fixed, so a full proxy may show more. An earlier run, in which those cores were overloaded, had a lag of 805 ms.
+Through a shortened `rough-day` it was 1.3 s at p99, and 11 s across the power cut. One hot block, whose writes no longer merge, and 40 regions were not measured.
+
+One consumer read those runs' 40,000 changes again at 100,000 to 134,000 a second. `fletch feed follow` wrote 400,000 as JSON lines in 3.6 s. That was 5.2 s before the client
+fetched a page while decoding the last, and the lines got a faster encoder. Those two were not measured apart.

@@ -16,3 +16,6 @@ It is taken if only one reading exists, or both agree. Otherwise the row is bad,
 
 A small table was saved in 72 ways that people's tools have. 44 gave the same bytes, and 14 were refused with the line and the cause. The rest differed as the file did, but for one:
 a row of totals became `seat/Total-124`. Such a row is now bad.
+
+## Measured
+400,000 rows took 95 s with `--parallel 1024`, into six proxies with a feed, all on three cores. Its effect on checkouts was not measured.

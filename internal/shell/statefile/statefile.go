@@ -19,7 +19,7 @@ func Read(path string, state any) (found bool, err error) {
 		return false, err
 	}
 	if err := json.Unmarshal(text, state); err != nil {
-		return false, fmt.Errorf("%s: %w", path, err)
+		return false, fmt.Errorf("%s is not a file of progress as this command writes it, so name another or delete it: %w", path, err)
 	}
 	return true, nil
 }
