@@ -325,6 +325,13 @@ type tally struct {
 	owned   map[string]map[int]bool // by block: the numbers of those
 	sold    int
 	revenue int64
+	// takenIn is what taken was at the end of each version of a block that has been replaced.
+	takenIn map[blockVersion]int
+}
+
+type blockVersion struct {
+	block   object.Key
+	version object.Version
 }
 
 // tally goes through the sale's calls in the order of their commits. At each it checks that no
@@ -343,7 +350,7 @@ func (s *sale) tally() tally {
 		return !ran || op.Call == nil || saleModules()[op.Call.Module] == nil
 	})
 	slices.SortFunc(calls, func(a, b *object.Operation) int { return checker.rank(a.ID) - checker.rank(b.ID) })
-	t := tally{taken: map[string]int{}, owned: map[string]map[int]bool{}}
+	t := tally{taken: map[string]int{}, owned: map[string]map[int]bool{}, takenIn: map[blockVersion]int{}}
 	for _, block := range s.blocks {
 		t.owned[string(block)] = map[int]bool{}
 	}
@@ -362,8 +369,20 @@ func (t *tally) enter(op *object.Operation, outcome object.Outcome, seats int) {
 	}
 	_ = json.Unmarshal(op.Call.Args, &asked) // many calls have neither
 	_ = json.Unmarshal(outcome.Result, &result)
+	for i, version := range outcome.Versions {
+		replaced := blockVersion{op.Keys[i], version - 1}
+		if _, known := t.takenIn[replaced]; !known {
+			t.takenIn[replaced] = t.taken[string(op.Keys[i])]
+		}
+	}
+	// A rejection on its cart's shelf may commit after the version that it read was replaced. The check of
+	// the history shows that the version was current during the buyer's wait.
 	lacks := func(key object.Key) bool {
-		return t.owned[string(key)] != nil && seats-t.taken[string(key)] < asked.Seats
+		taken, replaced := t.takenIn[blockVersion{key, outcome.Versions[slices.Index(op.Keys, key)]}]
+		if !replaced {
+			taken = t.taken[string(key)]
+		}
+		return t.owned[string(key)] != nil && seats-taken < asked.Seats
 	}
 	switch function := op.Call.Function; {
 	case outcome.Error:
