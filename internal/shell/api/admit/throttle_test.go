@@ -179,6 +179,8 @@ func TestStrangersGetTheirShareOfTheCoresHoweverWrongTheEstimates(t *testing.T) 
 				if got > 1.01*share || got < 0.95*share || float64(atOnce) >= share+1 {
 					t.Errorf("of %d cores, work that was estimated at %v took %.2f, and %d at once", cores, estimate, got, atOnce)
 				}
+				th.mu.Lock()
+				defer th.mu.Unlock()
 				if th.cores != halfCore || th.borrowing || th.seated != 0 {
 					t.Errorf("afterwards the throttle gives out %v cores, and %d seats are taken", th.cores, th.seated)
 				}
