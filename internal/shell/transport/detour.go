@@ -15,6 +15,8 @@ const (
 	seekDoublings = 3
 	// thirdRegions is how many regions one search tries, beside those of its two ends.
 	thirdRegions = 3
+	// wideSearches follow a first that has failed, and try every region. By lots alone, the only way might be found after the frames for it had expired.
+	wideSearches = 3
 	// A detour that has not answered for detourDoubted gives way to any other, and after detourLife it is not used.
 	detourDoubted = upkeepEvery + seekEvery
 	detourLife    = 2 * time.Second
@@ -80,16 +82,16 @@ func (s *sender) seek(target *peer, now time.Duration) {
 	d.misses++
 	candidates := []*peer{d.via}
 	if !d.answeredWithin(detourDoubted, now) {
-		candidates = s.table.candidates(target)
+		candidates = s.table.candidates(target, d.misses > 1 && d.misses <= 1+wideSearches)
 	}
 	for _, via := range candidates {
 		s.pass(via.conn, frame{frameSeek, s.self, target.id, trail(0).bytes()}, now)
 	}
 }
 
-// candidates picks a healthy peer in this region, in the target's, in the nearest others and in one more.
+// candidates picks a healthy peer in this region, in the target's, in the nearest others and in one more, or if wide in all.
 // It draws lots, so that repeated searches try every peer in the end.
-func (t *peerTable) candidates(target *peer) []*peer {
+func (t *peerTable) candidates(target *peer, wide bool) []*peer {
 	var ends, thirds []*peer
 	for i := range t.regions {
 		switch p := anyHealthy(t.regions[i].members); {
@@ -100,7 +102,7 @@ func (t *peerTable) candidates(target *peer) []*peer {
 			thirds = append(thirds, p)
 		}
 	}
-	if len(thirds) > thirdRegions {
+	if len(thirds) > thirdRegions && !wide {
 		slices.SortFunc(thirds, func(a, b *peer) int { return cmp.Compare(a.conn.rtt, b.conn.rtt) })
 		nearest, others := thirds[:thirdRegions-1], thirds[thirdRegions-1:]
 		return slices.Concat(ends, nearest, []*peer{anyHealthy(others)})
