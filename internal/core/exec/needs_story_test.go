@@ -24,6 +24,9 @@ def follow(objects, args, ctx):
 def peek(objects, args, ctx):
     return ctx.need(read = objects[0].value[:1])[0].value
 
+def peek_at_all(objects, args, ctx):
+    ctx.need(read = objects[0].value)
+
 def turn(objects, args):
     objects[0].value.append(objects[0].value.pop(0))
 
@@ -261,6 +264,20 @@ func TestAFoundKeyMustBeWithinTheTokensPrefixesAndInAKnownRegion(t *testing.T) {
 		}
 		s.Expect("osaka-1", near, "0")
 		s.Expect("osaka-1", far, "0")
+	})
+}
+
+func TestABarredKeyMayFollowOneThatIsElsewhere(t *testing.T) {
+	withPointers(t, func(s *story.Stage) {
+		far := s.Create("tokyo-2")
+		for _, barred := range []object.Key{"a@atlantis", "outside@osaka"} {
+			p := pointer(s, "osaka-2", far, barred)
+			op := callOn(s, "peek_at_all", p)
+			op.Prefixes = []string{string(p), string(far), "a"}
+			if outcome := s.Do("osaka-3", op).Outcome; !outcome.Error || !strings.HasPrefix(outcome.Detail, "need: ") || len(outcome.Versions) != 1 {
+				t.Errorf("%s: %+v", barred, outcome)
+			}
+		}
 	})
 }
 
