@@ -105,9 +105,9 @@ func newRevert() *cobra.Command {
 		Long: `Undo the changes that meet all the conditions given, as far as a feed has kept them. Each key gets
 back its value from before the first of them, by a new write. A key that anything else has changed
 since then is reported and left alone. Keys are reverted one by one, and not as one operation.
-It is safe to run again.`,
-		Example: `  fletch revert --prefix event/ --written-by prices@2 --dry-run
-  fletch revert --key event/7/prices --since 2027-01-31T12:00:00Z`,
+It is safe to run again, if its times are absolute.`,
+		Example: `  fletch revert --prefix event/ --written-by prices@2 --since 2h --dry-run
+  fletch revert --key event/7/prices --since 2027-01-31T12:00:00Z --until 2027-01-31T12:05:00Z`,
 		Args: exactly(0),
 	}
 	r, flags := &undo.Revert{}, cmd.Flags()
@@ -123,7 +123,7 @@ It is safe to run again.`,
 	cmd.MarkFlagsOneRequired("since", "written-by", "operation")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
 		r.Cluster = c
-		if err := parseCulprit(r, *writer); err != nil {
+		if err := cmp.Or(parseCulprit(r, *writer), checkSpan(r)); err != nil {
 			return err
 		}
 		keys, err := r.Run(ctx)
@@ -149,6 +149,18 @@ func parseCulprit(r *undo.Revert, writer string) error {
 			return fmt.Errorf("--operation is an ID as `fletch history` shows it, and not %q", r.Operation)
 		}
 		r.Operation = id.String()
+	}
+	return nil
+}
+
+// checkSpan refuses the reverts that could bring back a bad value, or undo good ones, and still report success.
+func checkSpan(r *undo.Revert) error {
+	switch {
+	case r.Operation != "":
+	case r.Module == "" && r.Until.IsZero():
+		return hinted(errors.New("--since alone would also undo every later write"), "add --until, --written-by or --operation")
+	case r.Since.IsZero() && !r.AcceptGaps:
+		return hinted(errors.New("the feed may have dropped that module's first changes"), "add --since with a time before its deploy, or --accept-gaps")
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func TestBadCodeIsRevertedAndLaterChangesStay(t *testing.T) {
 		t.Error(history)
 	}
 
-	const revert, all = "revert --prefix p/ --written-by tally@2", "txn --get p/a --get p/b --get p/c --get p/d --get p/new --json"
+	const revert, all = "revert --prefix p/ --written-by tally@2 --since 1h", "txn --get p/a --get p/b --get p/c --get p/d --get p/new --json"
 	values := func() (text string) {
 		var result client.TxnResult
 		check(t, json.Unmarshal([]byte(admin.types(all, 0, "")), &result))
@@ -90,7 +90,9 @@ func TestBadCodeIsRevertedAndLaterChangesStay(t *testing.T) {
 		{revert, 1, "2 keys are left", "11;21;0;40;null;"},
 		{revert, 1, "0 of 5 keys are", "11;21;0;40;null;"},
 		{"revert --key p/b --operation " + later, 0, "1 of 1", "11;0;0;40;null;"},
-		{"revert --prefix p/ --since 1h", 0, "3 of 5", "10;20;30;40;null;"},
+		{"revert --prefix p/ --since 1h", 1, "add --until", "11;0;0;40;null;"},
+		{"revert --prefix p/ --written-by tally", 1, "add --since", "11;0;0;40;null;"},
+		{"revert --prefix p/ --since 1h --until 2100-01-01T00:00:00Z", 0, "3 of 5", "10;20;30;40;null;"},
 	} {
 		admin.types(step.line, step.code, step.says)
 		if got := values(); got != step.want {
