@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -239,6 +240,8 @@ func TestRefusalsAreForgottenOnceTheirTurnHasPassed(t *testing.T) {
 // A holder answers 50 operations a second, and spreads the rest over turns. For a minute it is offered
 // several times as much, through one client or through a new one for each operation, which learns nothing.
 func TestHoldingBackSparesRefusalsAndCostsNoAnswers(t *testing.T) {
+	// With the race detector and several threads, Go 1.26 has crashed in running the timers of this bubble.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const gap = time.Second / 50
 	surge := func(times int, shared bool) (answers, refusals int) {
 		var mu sync.Mutex

@@ -429,7 +429,8 @@ Each verdict is by somebody who did not write the change, and mostly by reading.
 ## From 6a6b18be on
 Each verdict is by somebody who did not write the change, by reading alone, up to bce6f256. Tests that only lost a `knownbug` mark, gained a demand or followed a signature are not listed.
 
-One change came later, and nobody else has checked it. The simulated sale judges "sold out" by the version of the block that the outcome names, and not by the order of commits.
+Three changes came later, and nobody else has checked them. `TestSlowRelayIsReplaced` again slows its relay by 100 ms, which a changed constant had made 60.
+`TestHoldingBackSparesRefusalsAndCostsNoAnswers` runs on one thread, since Go's runtime once crashed in it. The simulated sale judges "sold out" by the version of the block that the outcome names, and not by the order of commits.
 A rejection on its cart's shelf takes its place at its read. Seed 61 with `--buyers 150` had a release commit between the two.
 
 **These are weaker.**

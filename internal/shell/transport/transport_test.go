@@ -122,7 +122,7 @@ func TestSlowRelayIsReplaced(t *testing.T) {
 		best := origin.table.regions[1].best
 		return best > 0 && best < lagBy/2
 	})
-	_ = relay.Slow(grace / 2)
+	_ = relay.Slow(2 * lagBy)
 	eventually(t, "messages go around it", func() bool {
 		origin.tell(target, 1)
 		return slices.Contains(origin.linksTo(), target.id)
