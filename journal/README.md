@@ -148,6 +148,7 @@ These three were written after the fact.
 | [early-rejections](early-rejections.md) | saying "sold out" without going to the block, exactly and for good |
 | [time-by-date](time-by-date.md) | checking `ctx.now` against the request's date, in place of a round trip |
 | [capacity](capacity.md) | what all that comes to, in operations a second per core |
+| [where-checkout-stands](where-checkout-stands.md) | `peak` beside the first release, and `brownout`, three times each |
 | [large-fleets](large-fleets.md) | plans and pings that grew with the square of the fleet |
 | [endpoint-quotas](endpoint-quotas.md) | how much an endpoint that is down may pile up, and how that is dropped in seconds |
 | [follow-ups](follow-ups.md) | scheduled calls that run exactly once; what carries them, and how a wave yields to shoppers |

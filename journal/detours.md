@@ -41,3 +41,6 @@ Snapshots and questions have connections of their own, which go through a tunnel
 The simulator only imitates detours (`Cluster.Break`), since it does not run the transport.
 
 A proxy that loses its large packets to all others has no detour. A tester saw a wait of 3.6 s then, and the status did not name it (`-regions osaka,tokyo,seoul -fault mtu:tokyo-1:all`). That was not traced.
+
+**Lots were too slow.** Where only one of six other regions had a way, the search often found it after the frames for it had expired: 13 of 135 runs of that test failed.
+The three searches after a first that fails now try every region, and none of 144 did.
