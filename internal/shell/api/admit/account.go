@@ -55,6 +55,10 @@ type Account struct {
 // CountFor says whose turns the connection takes from now on. The first call ends its arrival.
 func (a *Account) CountFor(who Caller) {
 	a.caller = who
+	a.endArrival()
+}
+
+func (a *Account) endArrival() {
 	if a.later != nil {
 		a.Rest()
 		a.throttle, a.later, a.steps = a.later, nil, 0

@@ -14,9 +14,10 @@ import (
 type Socket struct {
 	net.Conn
 	Account
-	closing atomic.Bool
-	first   [1]byte
-	held    bool
+	closing  atomic.Bool
+	first    [1]byte
+	held     bool
+	received int
 	// Swallowed counts the bytes that were read since TLS last gave any out, or ended its handshake.
 	Swallowed int
 	Secured   bool // TLS reads it
@@ -26,6 +27,10 @@ type Socket struct {
 
 // longestRead keeps the cost of one read within a burst of the throttle.
 const longestRead = 64 << 10
+
+// longestArrival has room for a handshake, and a first request with the largest token.
+// A stranger who sends more no longer draws on the share for new connections.
+const longestArrival = 32 << 10
 
 // mostSwallowed is the longest record of TLS, and a few short ones. Left alone, TLS would collect
 // 256 KiB of a handshake message for anybody, at any time, and keep the buffer.
@@ -56,6 +61,10 @@ func (s *Socket) Read(p []byte) (int, error) {
 	s.Swallowed += n
 	if err != nil {
 		return n, err
+	}
+	s.received += n
+	if s.received > longestArrival {
+		s.endArrival()
 	}
 	s.steps, s.estimated = 0, 0
 	return n, s.Spend(SyscallCost + time.Duration(n)*byteInCost)
