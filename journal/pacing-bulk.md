@@ -26,6 +26,8 @@ The confirmations that pace a snapshot also say where to resume it. The sender k
 - **A window that left in one tick** came back in one, and so was a queue by itself. It is now spread over the round trip. These three were mended together, and the drain's longest wait fell to 0.9 s.
 - **A longer way passed for a queue.** The drain moved voters from Tokyo to Frankfurt, and the retirement then crawled at 1.3 Mbit/s for most of a minute. Letting small windows forget their shortest round trip cured that,
   but five senders then took each other's queue for the way, and it grew to 96 ms within a minute. Each step now carries the atlas's round trips for the way that it took.
+- **A flush that found its shelf idle** was answered at once, so all later ones seemed to have queued for a round trip. After a lost region, the retirement fell to 4 Mbit/s on unlimited links, in three runs of three.
+  A flush now always waits for a new entry. In one run, 55,000 objects then moved in 12 s. Unpaced, 100,000 of half the size took 4 s.
 - **Doubling whenever there was no queue** overshot by a round trip: 271 ms, with five senders across 250 ms. A window now doubles only after four calm round trips, which gives 57 ms.
 - **Small first pages for a recovery** took 82 pages in 20 short terms, and did not finish. A lost shelf's objects are out of service, so its survivors may always have one full page between them.
 - **Pacing the empty buckets of a new cluster** only cost entries.
@@ -44,6 +46,8 @@ A replica that is rebuilt behind a link of 50 Mbit/s gets 48 of them (`slow_rebu
 
 **Fast links.** A drain at 1,000 Mbit/s ended after about 12 s, as before, and its longest wait fell from 6.4 s to 0.5 s. But its objects took 11 s to move, where they had taken 7 s.
 Processors were short in those runs, and a window takes a wait for a processor for a queue too. Each window also starts at 16 KiB, which costs a few round trips.
+
+**A good day.** `peak` on 24 real proxies and a quiet machine took 948, 968 and 989 µs an operation with this, detours and lighter receipts together, and 901, 934 and 957 without.
 
 ## What is not paced or resumed
 A snapshot starts again under a new leader, whose state is another. Clients' large writes are not bulk, since somebody waits for them.

@@ -101,9 +101,10 @@ func (b *bulk) roundTrip(to object.ProxyID) time.Duration {
 	return b.env.View.RoundTrip(b.env.Region, b.env.RegionOf(to))
 }
 
-// afterFlush has advance call then, once the followers have all changes so far.
+// afterFlush has advance call then, once the followers have all changes so far. It always waits for a new entry.
+// Otherwise a flush that found the shelf idle would skip a round trip, and all later ones would seem to have queued.
 func (b *bulk) afterFlush(then func(way time.Duration)) {
-	b.pipeline.OnCommit(Urgent, func() {
+	b.pipeline.OnCommit(NewEntry, func() {
 		index, followers := b.group.Flush()
 		f := flush{index: index, then: then}
 		for _, id := range followers {
