@@ -23,6 +23,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/internal/dev/world"
 )
 
@@ -55,7 +56,7 @@ type Cluster struct {
 
 	mu        sync.Mutex
 	plan      *plan
-	ports     Ports
+	ports     loopback.Ports
 	processes []*Process
 }
 
@@ -75,7 +76,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // Launch starts a cluster's processes. It waits only for a new cluster's first.
 func Launch(options Options) (*Cluster, error) {
-	c := &Cluster{ports: Ports{next: options.FirstPort}}
+	c := &Cluster{ports: loopback.Ports{Next: options.FirstPort}}
 	if err := c.launch(options); err != nil {
 		c.Stop()
 		return nil, err
@@ -231,7 +232,7 @@ func (c *Cluster) Listen() (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
+	return net.Listen("tcp", net.JoinHostPort(loopback.Host, strconv.Itoa(port)))
 }
 
 // URLsFrom lists the addresses of all proxies, nearest to a region first.

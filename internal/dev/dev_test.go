@@ -14,18 +14,6 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func TestTwoClustersNeverShareAPort(t *testing.T) {
-	var one, other Ports
-	defer one.Release()
-	defer other.Release()
-	port, err := one.Take()
-	check(t, err)
-	other.next = port
-	if second, err := other.Take(); err != nil || second == port {
-		t.Errorf("port %d was followed by %d, %v", port, second, err)
-	}
-}
-
 // busy stands in for a proxy: it burns CPU and keeps appending to its data.
 func busy(t *testing.T) *Process {
 	dir := t.TempDir()

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/internal/dev/world"
 )
 
@@ -25,7 +26,7 @@ type plan struct {
 const planFile = "plan.json"
 
 // planFor reads the plan in the options' folder or makes one, and reserves its ports.
-func planFor(options Options, ports *Ports) (p *plan, resumed bool, err error) {
+func planFor(options Options, ports *loopback.Ports) (p *plan, resumed bool, err error) {
 	if options.Settings == (atlas.Settings{}) {
 		options.Settings = atlas.DefaultSettings()
 	}
@@ -43,7 +44,7 @@ func planFor(options Options, ports *Ports) (p *plan, resumed bool, err error) {
 	return p, true, p.resume(options, ports)
 }
 
-func newPlan(options Options, ports *Ports) (*plan, error) {
+func newPlan(options Options, ports *loopback.Ports) (*plan, error) {
 	regions := world.Regions()
 	if options.Regions < 1 || options.Regions > len(regions) || options.Proxies < 1 {
 		return nil, fmt.Errorf("a cluster has 1 to %d regions, each of at least one proxy", len(regions))
@@ -63,13 +64,13 @@ func newPlan(options Options, ports *Ports) (*plan, error) {
 	return p, nil
 }
 
-func (p *plan) resume(options Options, ports *Ports) error {
+func (p *plan) resume(options Options, ports *loopback.Ports) error {
 	if p.Regions != options.Regions || p.Proxies != options.Proxies || p.Bundle.Settings != options.Settings {
 		return fmt.Errorf("%s holds a cluster of %d regions of %d proxies with other settings or another shape: ask for the same, or use another folder",
 			options.Dir, p.Regions, p.Proxies)
 	}
 	for _, spec := range p.Specs {
-		if err := errors.Join(ports.reserve(spec.Port), ports.reserve(spec.PeerPort)); err != nil {
+		if err := errors.Join(ports.Reserve(spec.Port), ports.Reserve(spec.PeerPort)); err != nil {
 			return fmt.Errorf("is %s of %s still running? %w", spec.Name, options.Dir, err)
 		}
 	}
@@ -77,14 +78,14 @@ func (p *plan) resume(options Options, ports *Ports) error {
 }
 
 // add plans one more proxy in a region.
-func (p *plan) add(region string, ports *Ports) (spec Spec, err error) {
+func (p *plan) add(region string, ports *loopback.Ports) (spec Spec, err error) {
 	number := 1
 	for _, other := range p.Specs {
 		if other.Region == region {
 			number++
 		}
 	}
-	spec = Spec{Name: fmt.Sprintf("%s-%d", region, number), Region: region, Host: loopback}
+	spec = Spec{Name: fmt.Sprintf("%s-%d", region, number), Region: region, Host: loopback.Host}
 	if spec.Port, err = ports.Take(); err != nil {
 		return spec, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
@@ -46,8 +47,6 @@ type Site struct {
 	Cores func(proxy string) string
 }
 
-const loopback = "127.0.0.1"
-
 // PeerAddr is where other proxies reach the proxy.
 func (s Spec) PeerAddr() string { return net.JoinHostPort(s.Host, strconv.Itoa(s.PeerPort)) }
 
@@ -72,8 +71,8 @@ func (s *Site) Process(spec Spec) (*Process, error) {
 	}
 	tokenFile := filepath.Join(dir, "join-token")
 	bind := ""
-	if spec.Host == loopback {
-		bind = loopback
+	if spec.Host == loopback.Host {
+		bind = loopback.Host
 	}
 	p.Argv = []string{
 		s.Binary, "serve", "--name", spec.Name, "--region", spec.Region, "--data", p.Data,

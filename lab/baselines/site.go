@@ -15,7 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/workload"
 )
@@ -26,7 +26,7 @@ type site struct {
 	authority *authority
 
 	mu       sync.Mutex
-	ports    dev.Ports
+	ports    loopback.Ports
 	servers  []*server
 	cleanups []func()
 }

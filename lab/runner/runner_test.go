@@ -15,6 +15,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/report"
@@ -32,7 +33,7 @@ func must(t testing.TB, err error) {
 type trial struct {
 	Config
 	*fake
-	ports dev.Ports
+	ports loopback.Ports
 	dir   string
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 // These tests run Debian's nginx and haproxy. In a configuration, ADDRESS stands for where it listens.
@@ -42,10 +43,7 @@ func startBalancer(t *testing.T, config string, argv ...string) (address string)
 	if _, err := exec.LookPath(argv[0]); err != nil {
 		t.Fatalf("%v: .ci/install has the package", err)
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	address = free.Addr().String()
-	check(t, free.Close())
+	address = loopback.ForTest(t)
 	log := filepath.Join(t.TempDir(), "log")
 	background(t, log, nil, append(argv, writeFile(t, "config", strings.ReplaceAll(config, "ADDRESS", address)+"\n"))...)
 	eventually(t, func() error {

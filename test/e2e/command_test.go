@@ -18,6 +18,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 // background runs a command until the test ends, with its output in a file.
@@ -51,7 +52,7 @@ var curlLine = regexp.MustCompile(`(?m)^\s*curl -H 'Authorization: Bearer (\S+)'
 func TestDevPrintsALineThatBuysATicketAndResumes(t *testing.T) {
 	t.Parallel()
 	dir := folder(t)
-	var ports dev.Ports
+	var ports loopback.Ports
 	port, err := ports.Take()
 	check(t, err)
 	ports.Release()
@@ -123,7 +124,7 @@ func buy(t *testing.T, token, url, body string) int {
 func TestAClusterIsSetUpByHandAndServesOnlyTLS(t *testing.T) {
 	t.Parallel()
 	dir := folder(t)
-	var ports dev.Ports
+	var ports loopback.Ports
 	t.Cleanup(ports.Release)
 	addr := func() string {
 		port, err := ports.Take()

@@ -11,16 +11,14 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 func TestStrangersCannotUseUpTheFilesThatTheDiskNeeds(t *testing.T) {
 	t.Parallel()
 	const files = 3000
 	dir := folder(t)
-	var ports dev.Ports
-	t.Cleanup(ports.Release)
-	clients, peers := loopback(t, &ports), loopback(t, &ports)
+	clients, peers := loopback.ForTest(t), loopback.ForTest(t)
 	flags := []string{"--data", filepath.Join(dir, "a"), "--name", "a", "--region", "north", "--plain-http", "--listen", clients, "--peer-listen", peers}
 	printed, err := exec.Command(binary, append([]string{"init", "--json"}, flags...)...).Output()
 	var created map[string]string
@@ -41,12 +39,6 @@ func TestStrangersCannotUseUpTheFilesThatTheDiskNeeds(t *testing.T) {
 	for i := range 30 { // enough for the store to need more files
 		deploy(200_000 + i)
 	}
-}
-
-func loopback(t *testing.T, ports *dev.Ports) string {
-	port, err := ports.Take()
-	check(t, err)
-	return fmt.Sprint("127.0.0.1:", port)
 }
 
 // flood opens connections that say nothing until the test ends.

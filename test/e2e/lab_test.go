@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/runner"
@@ -24,7 +25,7 @@ func TestTheLabChecksASaleOverTLSThatLosesItsHolder(t *testing.T) {
 	layout.UsePlainShop()
 	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	check(t, err)
-	var ports dev.Ports
+	var ports loopback.Ports
 	defer ports.Release()
 	here := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
 	defer here.Close(false)
@@ -51,7 +52,7 @@ func TestTheLabChecksABackupAndItsRestore(t *testing.T) {
 	layout.UsePlainShop()
 	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	check(t, err)
-	var ports dev.Ports
+	var ports loopback.Ports
 	defer ports.Release()
 	here := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
 	defer here.Close(false)
@@ -81,7 +82,7 @@ func TestTheLabChecksTheExactShopThroughTheLossOfAHolder(t *testing.T) {
 	check(t, err)
 	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	check(t, err)
-	var ports dev.Ports
+	var ports loopback.Ports
 	defer ports.Release()
 	here := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
 	defer here.Close(false)

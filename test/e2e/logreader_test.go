@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 func TestAProxyOutlivesTheReaderOfItsLog(t *testing.T) {
@@ -20,11 +20,9 @@ func TestAProxyOutlivesTheReaderOfItsLog(t *testing.T) {
 	dir := folder(t)
 	for _, fate := range []string{"gone", "stalled"} {
 		t.Run(fate, func(t *testing.T) {
-			var ports dev.Ports
-			t.Cleanup(ports.Release)
 			flags := []string{
 				"--data", filepath.Join(dir, fate), "--name", "a", "--region", "north",
-				"--plain-http", "--listen", loopback(t, &ports), "--peer-listen", loopback(t, &ports),
+				"--plain-http", "--listen", loopback.ForTest(t), "--peer-listen", loopback.ForTest(t),
 			}
 			printed, err := exec.Command(binary, append([]string{"init", "--json"}, flags...)...).Output()
 			var created map[string]string
@@ -44,10 +42,8 @@ func TestAProxyOutlivesTheReaderOfItsLog(t *testing.T) {
 
 func TestAProxyWaitsForItsLogBeforeItExits(t *testing.T) {
 	t.Parallel()
-	var ports dev.Ports
-	t.Cleanup(ports.Release)
 	dir := filepath.Join(folder(t), "a")
-	flags := []string{"--data", dir, "--name", "a", "--region", "north", "--listen", loopback(t, &ports), "--peer-listen", loopback(t, &ports)}
+	flags := []string{"--data", dir, "--name", "a", "--region", "north", "--listen", loopback.ForTest(t), "--peer-listen", loopback.ForTest(t)}
 	check(t, exec.Command(binary, append([]string{"init"}, flags...)...).Run())
 	reader, writer := fullPipe(t)
 	proxy := exec.CommandContext(within(t), binary, append([]string{"serve"}, flags...)...)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 // Two of five are cut off. The three remove them and serve on, and the two recover the atlas without the three.
@@ -48,10 +49,8 @@ func TestNoShelfIsRecoveredBesideASecondCluster(t *testing.T) {
 	check(t, c.Heal(within(t), few...))
 
 	// A recovery needs a third region.
-	var ports dev.Ports
-	t.Cleanup(ports.Release)
 	third := exec.CommandContext(t.Context(), binary, "serve", "--data", t.TempDir(), "--name", "third", "--region", "third", "--plain-http",
-		"--listen", loopback(t, &ports), "--peer-listen", loopback(t, &ports), "--join", few[0].PeerAddr(), "--join-token", c.Site.Bundle.JoinToken)
+		"--listen", loopback.ForTest(t), "--peer-listen", loopback.ForTest(t), "--join", few[0].PeerAddr(), "--join-token", c.Site.Bundle.JoinToken)
 	check(t, third.Start())
 	t.Cleanup(func() { _ = third.Wait() })
 

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 // pageReader does what a page of the manual says, in an empty folder.
@@ -96,10 +98,9 @@ func TestTheTutorialLeadsToAWorkingShop(t *testing.T) {
 		r.env = append(r.env, "STOREFRONT="+string(address[1]))
 		return nil
 	})
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	_, port, err := net.SplitHostPort(loopback.ForTest(t))
 	check(t, err)
-	check(t, free.Close())
-	r.follow(strings.ReplaceAll(after, "8099", strconv.Itoa(free.Addr().(*net.TCPAddr).Port)))
+	r.follow(strings.ReplaceAll(after, "8099", port))
 	if _, err := exec.LookPath("mypy"); err == nil {
 		r.run(example{"mypy --strict webhook.py seatmap.py", "Success…"})
 	}

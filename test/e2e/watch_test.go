@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/runner"
@@ -86,7 +87,7 @@ func playWatchers(t *testing.T, apart int) {
 	layout.UsePlainShop()
 	bundle, err := dev.NewBundle(atlas.DefaultSettings())
 	check(t, err)
-	var ports dev.Ports
+	var ports loopback.Ports
 	defer ports.Release()
 	here := agent.New(agent.Config{Binary: binary, Dir: t.TempDir()})
 	defer here.Close(false)

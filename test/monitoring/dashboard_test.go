@@ -20,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 var prometheusProgram = flag.String("prometheus", "prometheus", "the Prometheus server")
@@ -35,7 +36,7 @@ func startPrometheus(t *testing.T, c *dev.Cluster) prometheus {
 	for _, p := range c.Awake() {
 		targets = append(targets, strconv.Quote(strings.TrimPrefix(p.URL, "http://")))
 	}
-	dir, address := t.TempDir(), freeAddress(t)
+	dir, address := t.TempDir(), loopback.ForTest(t)
 	config := fmt.Sprintf("scrape_configs: [{job_name: fletch, scrape_interval: 1s, authorization: {credentials: %q}, static_configs: [{targets: [%s]}]}]",
 		token.Secret, strings.Join(targets, ", "))
 	check(t, os.WriteFile(filepath.Join(dir, "config.yml"), []byte(config), 0o600))

@@ -6,7 +6,6 @@ package monitoring
 import (
 	"context"
 	"encoding/json"
-	"net"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -37,13 +36,6 @@ func eventually(t *testing.T, attempt func() error) {
 			t.Fatal(err)
 		}
 	}
-}
-
-func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	check(t, listener.Close())
-	return listener.Addr().String()
 }
 
 // The shop has one event in Osaka, and one shopper in Frankfurt.

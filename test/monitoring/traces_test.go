@@ -18,6 +18,7 @@ import (
 	"go.opentelemetry.io/collector/receiver/receivertest"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 // collector is the OpenTelemetry Collector's own receiver.
@@ -27,7 +28,7 @@ type collector struct {
 }
 
 func startCollector(t *testing.T) *collector {
-	address, factory := freeAddress(t), otlpreceiver.NewFactory()
+	address, factory := loopback.ForTest(t), otlpreceiver.NewFactory()
 	c, config := &collector{url: "http://" + address}, factory.CreateDefaultConfig()
 	check(t, confmap.NewFromStringMap(map[string]any{"protocols::http::endpoint": address}).Unmarshal(config))
 	receiver, err := factory.CreateTraces(t.Context(), receivertest.NewNopSettings(factory.Type()), config, &c.sink)

@@ -9,11 +9,12 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 // It cannot know that no copy of it has founded the cluster meanwhile, or that its machine was not rolled back.
 func TestTheFolderThatWasJustMadeTakesNoCommandUntilItIsConfirmed(t *testing.T) {
-	config := Config{Dir: t.TempDir(), Listen: freeAddr(t), PeerListen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
+	config := Config{Dir: t.TempDir(), Listen: loopback.ForTest(t), PeerListen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
 	created, err := NewBootstrapConfig(atlas.DefaultSettings(), time.Hour)
 	check(t, err)
 	check(t, Bootstrap(config.Dir, atlas.JoinRequest{Name: "a", Region: "north", Addr: "127.0.0.1:1", URL: "https://127.0.0.1:2"}, created))

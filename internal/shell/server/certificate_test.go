@@ -12,7 +12,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
 )
 
@@ -77,13 +77,6 @@ func withOwnCertificate(t *testing.T) Config {
 	}
 }
 
-func freeAddr(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	check(t, l.Close())
-	return l.Addr().String()
-}
-
 func TestClientsAreServedTheOperatorsChain(t *testing.T) {
 	config := withOwnCertificate(t)
 	root := sign(t, "root", nil)
@@ -92,7 +85,7 @@ func TestClientsAreServedTheOperatorsChain(t *testing.T) {
 	writeChain(t, config.CertFile, leaf, intermediate)
 	writeKey(t, config.KeyFile, leaf)
 
-	config.Listen, config.PeerListen = freeAddr(t), "127.0.0.1:0"
+	config.Listen, config.PeerListen = loopback.ForTest(t), "127.0.0.1:0"
 	bootstrapConfig, err := NewBootstrapConfig(atlas.DefaultSettings(), time.Hour)
 	check(t, err)
 	check(t, Bootstrap(config.Dir, atlas.JoinRequest{Name: "a", Region: "north", Addr: "127.0.0.1:1", URL: "https://" + shopHost}, bootstrapConfig))

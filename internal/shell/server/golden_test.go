@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/internal/golden"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
@@ -32,7 +33,7 @@ func TestGoldenDataFoldersStillServe(t *testing.T) {
 		authority, noAuthority := os.ReadFile(filepath.Join(dir, pki.TrustFileName))
 		trust := &tls.Config{RootCAs: x509.NewCertPool()}
 		trust.RootCAs.AppendCertsFromPEM(authority)
-		config := Config{Dir: dir, Listen: freeAddr(t), PeerListen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
+		config := Config{Dir: dir, Listen: loopback.ForTest(t), PeerListen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
 		c, err := client.New(client.Config{URLs: []string{"https://" + config.Listen}, Token: string(token), TLS: trust, Timeout: time.Minute})
 		if err := errors.Join(noToken, noAuthority, err); err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -60,7 +61,7 @@ func must[T any](value T, err error) T {
 func planCluster(t testing.TB, regions ...string) *cluster {
 	c := &cluster{t: t}
 	for _, region := range regions {
-		c.enlist(region, "127.0.0.1:0")
+		c.enlist(region, loopback.ForTest(t))
 	}
 	return c
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -35,7 +36,7 @@ func TestJoinOnThePeerPort(t *testing.T) {
 		return a, err
 	}
 	c.run()
-	joiner := c.enlist("b", "127.0.0.1:0")
+	joiner := c.enlist("b", loopback.ForTest(t))
 	c.start(joiner, must(pki.Join(t.Context(), first.addr, secret, joiner.key, atlas.JoinRequest{Name: "b-1", Region: "b", Addr: joiner.addr})))
 	c.reach(joiner, first, 1)
 	c.reach(first, joiner, 1)
@@ -43,7 +44,7 @@ func TestJoinOnThePeerPort(t *testing.T) {
 
 func TestNewcomerAheadOfItsPeersConverges(t *testing.T) {
 	c := planCluster(t, "a", "a", "b", "b").run()
-	newcomer := c.enlist("b", "127.0.0.1:0")
+	newcomer := c.enlist("b", loopback.ForTest(t))
 	c.node(2).SetAtlas(c.atlas)
 	c.start(newcomer, c.atlas)
 	for _, n := range c.nodes[:4] {
@@ -55,7 +56,7 @@ func TestNewcomerWithAnUnknownAuthorityConverges(t *testing.T) {
 	c := planCluster(t, "a", "a").run()
 	c.authority = must(pki.NewAuthority())
 	c.edit(func(a *atlas.Atlas) { a.Authorities[0].Certificate = c.authority.Certificate })
-	newcomer := c.enlist("a", "127.0.0.1:0")
+	newcomer := c.enlist("a", loopback.ForTest(t))
 	c.node(2).SetAtlas(c.atlas)
 	c.start(newcomer, c.atlas)
 	c.reach(newcomer, c.node(1), 1)
@@ -64,7 +65,7 @@ func TestNewcomerWithAnUnknownAuthorityConverges(t *testing.T) {
 func TestAbsenteeFarBehindConverges(t *testing.T) {
 	c := planCluster(t, "a", "b")
 	old := c.atlas
-	absentee, later := c.node(1), c.enlist("c", "127.0.0.1:0")
+	absentee, later := c.node(1), c.enlist("c", loopback.ForTest(t))
 	c.start(c.node(2), c.atlas)
 	c.start(later, c.atlas)
 	c.start(absentee, old)
@@ -95,7 +96,7 @@ func TestOrphanLearnsFromASeed(t *testing.T) {
 	t.Parallel()
 	c := planCluster(t, "a", "b")
 	old, orphan := c.atlas, c.node(1)
-	successor := c.enlist("b", "127.0.0.1:0")
+	successor := c.enlist("b", loopback.ForTest(t))
 	c.node(2).kill()
 	c.edit(func(a *atlas.Atlas) { a.Proxies[0].State, a.Proxies[1].State = atlas.Absent, atlas.Removed })
 	c.start(successor, c.atlas)
@@ -108,7 +109,7 @@ func TestOrphansThatKnowEachOtherLearnFromASeed(t *testing.T) {
 	t.Parallel()
 	c := planCluster(t, "a", "b", "c")
 	old, orphans := c.atlas, []*node{c.node(1), c.node(2)}
-	successor := c.enlist("c", "127.0.0.1:0")
+	successor := c.enlist("c", loopback.ForTest(t))
 	c.node(3).kill()
 	c.edit(func(a *atlas.Atlas) {
 		a.Proxies[0].State, a.Proxies[1].State, a.Proxies[2].State = atlas.Absent, atlas.Absent, atlas.Removed

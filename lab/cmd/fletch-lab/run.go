@@ -16,6 +16,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/dev/issuer"
+	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/report"
@@ -62,7 +63,7 @@ func (f *runFlags) here(command *cobra.Command, config runner.Config, generators
 	if most := f.regions * f.proxies; generators < 0 || generators > most {
 		return fmt.Errorf("there can be 1 to %d generators, one for each proxy", most)
 	}
-	var ports dev.Ports
+	var ports loopback.Ports
 	defer ports.Release()
 	f.agent.Shared = true
 	here := agent.New(f.agent)

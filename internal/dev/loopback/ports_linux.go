@@ -1,4 +1,4 @@
-package dev
+package loopback
 
 import (
 	"errors"
@@ -19,7 +19,7 @@ func withhold(port int) (io.Closer, error) {
 	socket := os.NewFile(uintptr(fd), "port")
 	err = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
 	if err == nil {
-		err = syscall.Bind(fd, &syscall.SockaddrInet4{Addr: netip.MustParseAddr(loopback).As4(), Port: port})
+		err = syscall.Bind(fd, &syscall.SockaddrInet4{Addr: netip.MustParseAddr(Host).As4(), Port: port})
 	}
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())

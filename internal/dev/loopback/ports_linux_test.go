@@ -1,4 +1,4 @@
-package dev
+package loopback
 
 import (
 	"net"
@@ -10,8 +10,8 @@ func TestNoOutgoingConnectionGetsAReservedPort(t *testing.T) {
 	defer ports.Release()
 	port, err := ports.Take()
 	check(t, err)
-	reserved := &net.TCPAddr{IP: net.ParseIP(loopback), Port: port}
-	other, err := net.Listen("tcp", loopback+":0")
+	reserved := &net.TCPAddr{IP: net.ParseIP(Host), Port: port}
+	other, err := net.Listen("tcp", Host+":0")
 	check(t, err)
 	defer func() { _ = other.Close() }()
 

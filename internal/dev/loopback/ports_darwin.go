@@ -1,4 +1,4 @@
-package dev
+package loopback
 
 import "io"
 
