@@ -2,8 +2,10 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -81,7 +83,15 @@ func (m *meter) scrape(ctx context.Context, admin *rest.Admin, p *dev.Process, w
 	defer cancel()
 	if text, err := admin.Do(ctx, http.MethodGet, p.URL+"/metrics", ""); err == nil {
 		m.count(pid, string(text))
+		_ = keepMetrics(p.Log, string(text)) // a run does not depend on them
 	}
+}
+
+// keepMetrics saves a reading beside its proxy's log, since a run on rented machines cannot be
+// repeated to look at one more counter.
+func keepMetrics(log, metrics string) error {
+	name := fmt.Sprintf("%s.%d.metrics", strings.TrimSuffix(log, ".log"), time.Now().UnixMilli())
+	return os.WriteFile(name, []byte(metrics), 0o600)
 }
 
 func (m *meter) count(pid int, metrics string) {

@@ -35,8 +35,9 @@ type Machine struct {
 	Command func(ctx context.Context, run Run) *exec.Cmd
 	// Publish, unless it is nil, may change a report once it has been written.
 	Publish func(Run, *report.Report)
-	// Dir gets a folder for each run, which stays only if the run has failed.
-	Dir string
+	// Dir gets a folder for each run, which stays only if the run has failed, or with KeepLogs.
+	Dir      string
+	KeepLogs bool
 	// Reports gets the report and the log of each run of which this was the runner.
 	Reports string
 	// WaitLimit bounds the silence of the board, and of a runner.
@@ -118,7 +119,7 @@ func (m *Machine) isDone(turn Turn) bool {
 
 func (m *Machine) tidy(turns Turns) {
 	for run, turn := range turns {
-		if turn.Stage == Passed {
+		if turn.Stage == Passed && !m.KeepLogs {
 			_ = os.RemoveAll(m.Folder(m.Runs[run]))
 		}
 	}

@@ -53,6 +53,7 @@ The series goes on after a failure, and exits with 0 only if every run was ok. S
 	set.IntVar(&flags.runners, "runners", 2, "machines that take turns to conduct a run and check it; they count in --machines")
 	set.StringVar(&flags.Reports, "reports", ".", "the `folder` for this runner's reports and logs")
 	set.StringVar(&flags.Dir, "dir", os.TempDir(), "make the runs' folders in this one")
+	set.BoolVar(&flags.KeepLogs, "keep-logs", false, "leave the logs, metrics and histories of runs that passed, too")
 	set.DurationVar(&flags.WaitLimit, "wait-limit", 2*time.Minute, "how long to wait for machines to appear, and for a cluster to settle")
 	set.DurationVar(&flags.PlayLimit, "play-limit", 5*time.Minute, "how much longer than its phases a run may keep the machines")
 	set.DurationVar(&flags.CheckLimit, "check-limit", 20*time.Minute, "how long a run's check may take")
