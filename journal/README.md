@@ -7,7 +7,7 @@ Each file is one decision: the problem and how we knew, the options with their n
 A file tells what was known when it was written, and points forward where later work overturned it. Figures that name a folder of
 [reports/](../reports) can be checked there. Most others are from trials whose output was not kept, so quote
 [docs/performance.md](../docs/performance.md) instead. "The design" is the plan from which the project began;
-[the guarantees](../docs/guarantees.md#where-the-code-departs-from-its-first-design) list where the code departs from it.
+[the-bounds](the-bounds.md#where-the-code-departs-from-its-first-design) lists where the code departs from it.
 
 ## Bugs
 Each bug that has been found since 52a7f88 has a file here, `bug-NN-name.md`, and `make bugs` lists them with their states. A review of 52a7f88 found those up to 85.
@@ -23,11 +23,12 @@ Testers and the fixing found those from 100 on. [early-bugs](early-bugs.md) has 
 | [first-runs-of-the-target](first-runs-of-the-target.md) | `record-sale` on 400 real proxies, and 1,000 machines of one core |
 
 ## The foundations
-These three were written after the fact.
+These were written after the fact.
 
 | | |
 |---|---|
 | [a-group-on-each-proxy](a-group-on-each-proxy.md) | one Raft group for each proxy, with objects moving between groups in place of two-phase commit |
+| [the-bounds](the-bounds.md) | how each promise is kept, and why no design can pass its bound |
 | [name-buckets](name-buckets.md) | who owns a key that does not exist |
 | [tree-shape](tree-shape.md) | a star in each region, and a blend of star and shortest tree between them |
 

@@ -7,7 +7,7 @@ all 3,072 streams. No limit for one account can cure that, since accounts are ch
 
 ## The choice
 One small type, the ledger in `api/ledger.go`, knows who has most of something. Connections, streams and the memory of watched keys each have one, and when one of
-them is used up, its ledger names who gives way. [The manual](../docs/operations.md#when-connections-run-out) has the rules. These options were
+them is used up, its ledger names who gives way. [The manual](../docs/security.md#when-connections-run-out) has the rules. These options were
 weighed by reasoning, and not measured.
 
 | Option | Why it lost |

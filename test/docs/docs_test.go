@@ -2,10 +2,12 @@
 package docs
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -53,6 +55,28 @@ func TestLinksLeadToFiles(t *testing.T) {
 	}
 }
 
+// anchors are those that GitHub makes of a page's headings.
+func anchors(page string) (all []string) {
+	punctuation := regexp.MustCompile(`[^\w -]`)
+	for _, heading := range finds(`(?m)^#+ (.*)`, page) {
+		all = append(all, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(heading), ""), " ", "-"))
+	}
+	return all
+}
+
+func TestLinksLeadToHeadings(t *testing.T) {
+	pages := files(t, ".md")
+	for name, text := range pages {
+		for _, link := range finds(`\]\(((?:[\w./-]+\.md)?#[\w-]+)\)`, text) {
+			file, anchor, _ := strings.Cut(link, "#")
+			target := path.Join(path.Dir(name), cmp.Or(file, path.Base(name)))
+			if !slices.Contains(anchors(pages[target]), anchor) {
+				t.Errorf("%s links to %s, which has no such heading", name, link)
+			}
+		}
+	}
+}
+
 func TestTheTestsBehindTheGuaranteesExist(t *testing.T) {
 	exists := map[string]bool{}
 	for _, text := range files(t, "_test.go") {
@@ -60,7 +84,7 @@ func TestTheTestsBehindTheGuaranteesExist(t *testing.T) {
 			exists[test] = true
 		}
 	}
-	for name, text := range files(t, "docs/guarantees.md") {
+	for name, text := range files(t, "audit/PROMISES.md") {
 		for _, test := range finds("`(Test\\w+)`", text) {
 			if !exists[test] {
 				t.Errorf("%s names %s, which does not exist", name, test)
@@ -71,7 +95,7 @@ func TestTheTestsBehindTheGuaranteesExist(t *testing.T) {
 
 func TestEveryAlertHasItsAdvice(t *testing.T) {
 	alerts := finds(`alert: (\w+)`, files(t, "alerts.yml")["deploy/alerts.yml"])
-	advised := finds(`(?m)^### (Fletch\w+)`, files(t, "operations.md")["docs/operations.md"])
+	advised := finds(`(?m)^### (Fletch\w+)`, files(t, "alerts.md")["docs/alerts.md"])
 	if len(alerts) == 0 || strings.Join(alerts, " ") != strings.Join(advised, " ") {
 		t.Errorf("the alerts are\n%v\nand the operator's guide has\n%v", alerts, advised)
 	}

@@ -19,7 +19,7 @@ func TestTheGuidesNameCodeThatExists(t *testing.T) {
 			exists[method[1]+"."+method[2]] = true
 		}
 	}
-	for _, guide := range []string{"docs/architecture.md", "CONTRIBUTING.md"} {
+	for _, guide := range []string{"internal/README.md", "CONTRIBUTING.md"} {
 		for _, name := range finds("`(\\w+\\.\\w+)`", files(t, guide)[guide]) {
 			if !exists[name] && !strings.HasSuffix(name, ".mod") && !strings.HasSuffix(name, ".yaml") {
 				t.Errorf("%s names %s, which does not exist", guide, name)

@@ -135,7 +135,7 @@ func firstCores(t *testing.T, count int) string {
 	return fmt.Sprintf("%d-%d", first, first+count-1)
 }
 
-// withstandsOn gives the victim so many cores, or all for 0. The share is the flood's, by docs/operations.md.
+// withstandsOn gives the victim so many cores, or all for 0. The share is the flood's, by docs/security.md.
 func withstandsOn(t *testing.T, machine int, share float64, secure bool, flood func(ctx context.Context, victim floodTarget) (sent int64)) {
 	if clients, peers, sends := strings.Cut(os.Getenv(floodVariable), " "); sends {
 		ctx, cancel := context.WithTimeout(t.Context(), floodTime)

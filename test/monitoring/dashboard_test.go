@@ -28,7 +28,7 @@ var prometheusProgram = flag.String("prometheus", "prometheus", "the Prometheus 
 // prometheus is a server's URL.
 type prometheus string
 
-// startPrometheus scrapes a cluster as docs/operations.md says to, but more often.
+// startPrometheus scrapes a cluster as docs/monitoring.md says to, but more often.
 func startPrometheus(t *testing.T, c *dev.Cluster) prometheus {
 	token, err := connect(t, c, "osaka-1", client.Config{}).CreateToken(t.Context(), client.TokenSpec{Name: "prometheus", Scopes: []string{"monitor"}})
 	check(t, err)
