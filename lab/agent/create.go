@@ -64,9 +64,6 @@ func settingsArgs(s atlas.Settings) []string {
 	if s.Placement == atlas.Pull {
 		args = append(args, "--placement", "pull")
 	}
-	if s.FarVoter {
-		args = append(args, "--far-voter")
-	}
 	return args
 }
 

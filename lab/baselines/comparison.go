@@ -11,12 +11,8 @@ import (
 	"github.com/halden-market/fletch/lab/report"
 )
 
-const (
-	// Fletch is the system that the baselines are compared with.
-	Fletch = "fletch"
-	// FletchFarVoter is Fletch with --far-voter. It is shown beside the baselines, and has no ratios.
-	FletchFarVoter = "fletch-far-voter"
-)
+// Fletch is the system that the baselines are compared with.
+const Fletch = "fletch"
 
 // Entry is how one system fared. It has either a report or the reason for none.
 type Entry struct {
@@ -100,7 +96,7 @@ func (c *Comparison) judge(row Row) {
 		if strings.HasSuffix(row.Name, "/s") { // of a rate, more is better
 			ratio = ours / theirs
 		}
-		if !played || system == Fletch || system == FletchFarVoter || math.IsNaN(float64(ratio)) {
+		if !played || system == Fletch || math.IsNaN(float64(ratio)) {
 			continue
 		}
 		const shownAsOne = 0.995

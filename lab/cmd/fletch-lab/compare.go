@@ -19,7 +19,7 @@ import (
 	"github.com/halden-market/fletch/lab/workload"
 )
 
-var allSystems = []string{baselines.Fletch, baselines.FletchFarVoter, baselines.Etcd, baselines.Postgres, baselines.PostgresRegional}
+var allSystems = []string{baselines.Fletch, baselines.Etcd, baselines.Postgres, baselines.PostgresRegional}
 
 // contest is one workload, to be played by several systems.
 type contest struct {
@@ -145,9 +145,7 @@ func (c *contest) play(command *cobra.Command, system string) baselines.Entry {
 	var err error
 	switch system {
 	case baselines.Fletch:
-		entry.Report, err = c.playFletch(command, c.fletchFlags)
-	case baselines.FletchFarVoter:
-		entry.Report, err = c.playFletch(command, append([]string{"--far-voter"}, c.fletchFlags...))
+		entry.Report, err = c.playFletch(command)
 	default:
 		entry.Report, err = baselines.Run(command.Context(), system, c.peers)
 	}
@@ -159,7 +157,7 @@ func (c *contest) play(command *cobra.Command, system string) baselines.Entry {
 
 // playFletch uses the run command itself, so that Fletch is measured here exactly
 // as it is everywhere else.
-func (c *contest) playFletch(command *cobra.Command, flags []string) (*report.Report, error) {
+func (c *contest) playFletch(command *cobra.Command) (*report.Report, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -176,7 +174,7 @@ func (c *contest) playFletch(command *cobra.Command, flags []string) (*report.Re
 	run := exec.CommandContext(command.Context(), self, append([]string{
 		"run", workloadFile, "--report", reportFile, "--dir", c.peers.Dir, "--shop", c.shop,
 		"--regions", strconv.Itoa(c.regions), "--proxies", strconv.Itoa(c.proxies),
-	}, flags...)...)
+	}, c.fletchFlags...)...)
 	run.Stderr = command.ErrOrStderr()
 	run.Cancel = func() error { return run.Process.Signal(os.Interrupt) }
 	failure := run.Run()

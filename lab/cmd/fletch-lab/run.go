@@ -131,7 +131,6 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	// workload.Layout for --hot-first and --direct.
 	set.StringVar(&f.placement, "placement", "adaptive", "adaptive or pull")
 	set.IntVar(&f.settings.Replicas, "replicas", f.settings.Replicas, "voters per shelf")
-	set.BoolVar(&f.settings.FarVoter, "far-voter", f.settings.FarVoter, "put one voter of each shelf far away")
 	set.DurationVar(&f.settings.Receipts, "receipts", f.settings.Receipts, "how long receipts are kept")
 	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
 	set.BoolVar(&f.direct, "direct", false, directUsage)

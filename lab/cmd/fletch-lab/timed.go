@@ -38,7 +38,6 @@ func (f *timedFlags) add(set *pflag.FlagSet) {
 	set.IntVar(&f.run.watchers, "watchers", 0, "give each phase's first sale so many watchers")
 	// For what these switches gain and why they are off, see atlas.Pull, atlas.Settings and workload.Layout.
 	set.StringVar(&f.run.placement, "placement", "adaptive", "adaptive or pull")
-	set.BoolVar(&f.run.settings.FarVoter, "far-voter", f.run.settings.FarVoter, "put one voter of each shelf far away")
 	f.run.shop.add(set)
 	set.BoolVar(&f.run.direct, "direct", false, directUsage)
 	set.StringVar(&f.run.report, "report", "", "write the report to this JSON `file`")
