@@ -196,7 +196,7 @@ REGIONS ?= 10
 PROXIES ?= 4
 ROUNDS ?= 1 2 3
 WORKLOADS ?= peak baskets hot-block global-on-sale
-REPORTS ?= reports/peers
+REPORTS ?= reports
 compare: build bin/etcd
 	@mkdir -p $(REPORTS); status=0; for round in $(ROUNDS); do for workload in $(WORKLOADS); do \
 		report=$(REPORTS)/$$workload-$(REGIONS)x$(PROXIES)-$$round.json; echo "== $$report"; \

@@ -5,7 +5,7 @@ Each file is one decision: the problem and how we knew, the options with their n
 [words.md](words.md) translates them.
 
 A file tells what was known when it was written, and points forward where later work overturned it. Figures that name a folder of
-[reports/](../reports) can be checked there. Most others are from trials whose output was not kept, so quote
+[reports/](reports) can be checked there. Most others are from trials whose output was not kept. Quote
 [docs/performance.md](../docs/performance.md) instead. "The design" is the plan from which the project began;
 [the-bounds](the-bounds.md#where-the-code-departs-from-its-first-design) lists where the code departs from it.
 

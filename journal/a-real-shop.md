@@ -4,7 +4,7 @@
 On the simulator, reading the time alone had doubled the regional median.
 
 ## What it costs
-The proxies of 1261a67a, 40 of them on one quiet machine, two runs each. [reports/real-shop](../reports/real-shop/README.md) has the rest. These are the figures to beat.
+The proxies of 1261a67a, 40 of them on one quiet machine, two runs each. [reports/real-shop](reports/real-shop/README.md) has the rest. These are the figures to beat.
 
 | | `exact` | `plain` |
 |---|---|---|

@@ -6,8 +6,8 @@ The decisions are in [rolling-deploys](rolling-deploys.md), [failing-fast](faili
 **One collapse remains.** See [below](#the-collapse-that-remains), and [a-saturated-holder.md](a-saturated-holder.md) for what we have learned and mended since this was written.
 [going-home.md](going-home.md) has later work on the drawn workloads.
 
-Every figure is from one run, and the goals ask for the worst of three. The [first runs](../reports/bad-days/README.md) had quieter machines and a generator that held Osaka's shoppers back.
-The [second](../reports/busy-hosts/README.md) had later code, a stricter generator, and hosts that took up to half of a machine's time. So the two columns do not compare the code. Every history was right.
+Every figure is from one run, and the goals ask for the worst of three. The [first runs](reports/bad-days/README.md) had quieter machines and a generator that held Osaka's shoppers back.
+The [second](reports/busy-hosts/README.md) had later code, a stricter generator, and hosts that took up to half of a machine's time. So the two columns do not compare the code. Every history was right.
 
 | Workload | Goal | First runs | Second runs, on busy hosts | |
 |---|---|---|---|---|
@@ -31,7 +31,7 @@ Not run on real machines with this code: drawn workloads, and `churn`, which las
 [slow-region.json](../lab/plans/slow-region.json) shows it in 30 s, on some machines. Osaka, the busiest region, is slowed by 150 ms. Its shelves move to Tokyo and Seoul, and its shoppers follow. From the third second the sale gets
 next to nothing done, a fifth of all operations go unanswered, and that lasts for as long as the load does.
 
-The slow region is not the only cause: `flapping-region-400-1` collapsed in its fourth second, and its first fault came in the eighteenth. Of the runs below, only three [trials](../reports/busy-hosts/README.md) have reports.
+The slow region is not the only cause: `flapping-region-400-1` collapsed in its fourth second, and its first fault came in the eighteenth. Of the runs below, only three [trials](reports/busy-hosts/README.md) have reports.
 
 What we know:
 - **It depends on the machines.** It came in five runs of five while those regions had one set of machines, and in neither of two on another set. There the slow phase still had a p99 of 3.2 and 4.2 s.

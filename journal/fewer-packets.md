@@ -5,7 +5,7 @@ An operation cost 364 µs at the peak, and the aim was 200. At 375 operations a 
 and syncs. **The aim was missed.** The CPU fell by 6 to 11%, and by 14 to 26% for clients that go straight to holders. Capacity did not change.
 
 **None of the figures in this file has a report,** and the counters were never committed. Of the variants that lost, only `b9e6544` is in a commit, so the others cannot be run again.
-The gain also did not last. All in all, `c4de399` takes no less CPU at the peak than `423eff5` did ([performance](../docs/performance.md#measured-only-on-older-code)).
+The gain also did not last. All in all, `c4de399` takes no less CPU at the peak than `423eff5` did ([performance](reports/README.md#measured-only-on-older-code)).
 
 ## The count
 Throwaway counters in the [timed simulator](timed-simulator.md) put each packet down to its last message. These are for an operation of

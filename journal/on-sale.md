@@ -1,7 +1,7 @@
 # The on-sale at 400 proxies: where we stand
 
 [Watches](watches.md), [follow-ups](follow-ups.md), [callers](callers.md) and [allotments](allotments.md) each have their own file. This one holds them against their goals, on real machines.
-Unless it says otherwise, each figure is from one run on [busy hosts](../reports/busy-hosts/README.md), and the goals ask for the worst of three.
+Unless it says otherwise, each figure is from one run on [busy hosts](reports/busy-hosts/README.md), and the goals ask for the worst of three.
 
 | | Goal | Measured | |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Slow is not dead: load moves no shelf
 
 Real runs have twelve proxies with TLS and the peak's mix, pinned to two cores unless it says otherwise. Other programs came and went on those cores, so
-capacity varied between about 10,000 and 15,000 operations a second. Go by the counts. [The reports and the logged events](../reports/slow-is-not-dead) are kept.
+capacity varied between about 10,000 and 15,000 operations a second. Go by the counts. [The reports and the logged events](reports/slow-is-not-dead) are kept.
 
 ## The problem
 [Fitness](fitness.md) took any time in which a late proxy did not run for starvation. One of six proxies on a core does not run for five sixths of the time, and

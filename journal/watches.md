@@ -133,7 +133,7 @@ Apart from them it was late by 10, in a run with half as many watchers in all.
 
 ## A stream that stalls at the end
 A later run with 100,000 watchers failed in the same words: a watcher was live at its end, and lacked a write. Its generators were full again. We could not tell who was wrong,
-because the lab did not say why that watcher had left. So we made it say that, and starved generators on a small cluster ([the runs](../reports/starved-watchers/README.md)).
+because the lab did not say why that watcher had left. So we made it say that, and starved generators on a small cluster ([the runs](reports/starved-watchers/README.md)).
 
 **Our first guess was wrong.** We expected a starved client's timer for silence to fire before it had read its socket. Nine runs with busy loops, stops and a narrow link
 left up to 10,868 watchers without a write, and every one of them had been told `stale`. A client that is merely slow always finds old events in its socket, and says so.

@@ -81,6 +81,25 @@ func highest(m measure) func(*report.Report) report.Figure {
 	}
 }
 
+// highestWhere takes a measure in the phases in which a fault begins, or else in the others. It is endless if there are none.
+func highestWhere(faults bool, m measure) func(*report.Report) report.Figure {
+	return func(r *report.Report) report.Figure {
+		var figures []report.Figure
+		var start report.Figure
+		for i := range r.Phases {
+			end := start + report.Figure(1000*r.Phases[i].Seconds)
+			if faults == slices.ContainsFunc(r.Faults, func(f report.Fault) bool { return start <= f.AtMs && f.AtMs < end }) {
+				figures = append(figures, m(&r.Phases[i]))
+			}
+			start = end
+		}
+		if len(figures) == 0 {
+			return report.Never()
+		}
+		return slices.Max(figures)
+	}
+}
+
 func longestStall(r *report.Report) (most report.Figure) {
 	if len(r.Faults) == 0 {
 		return report.Never()
@@ -165,6 +184,13 @@ var goals = []goal{
 
 // furtherGoals are those that the series for bad days does not judge. They go by the names of runs, since several play the same workload.
 var furtherGoals = []goal{
+	{workload: "record-sale", text: "checkout p99 in a phase without faults, ms", figure: highestWhere(false, checkoutP99), limit: 1000},
+	{workload: "record-sale", text: "checkout p99 in a phase with faults, ms", figure: highestWhere(true, checkoutP99), limit: 3000},
+	{workload: "record-sale", text: longest, figure: highest(checkoutMax), limit: 10_000},
+	{workload: "record-sale", text: "operations never answered", figure: unanswered},
+	{workload: "brownout", text: "`sale_checkout` p99 amid the faults, ms", figure: highestWhere(true, p99Of("sale_checkout")), limit: 1500},
+	{workload: "brownout", text: longest, figure: highest(checkoutMax), limit: 3000},
+	{workload: "peak", text: "checkout p99, ms", figure: in(last, checkoutP99), limit: 220},
 	{workload: "peak", text: "`regional_checkout` p50, floors", figure: in(last, p50FloorsOf("regional_checkout")), limit: 1.5},
 	{workload: "peak", text: "`regional_checkout` p99, floors", figure: in(last, p99FloorsOf("regional_checkout")), limit: 2.5},
 	{workload: "peak", text: "`regional_hold` p99, floors", figure: in(last, p99FloorsOf("regional_hold")), limit: 2.5},

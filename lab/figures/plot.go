@@ -21,7 +21,7 @@ var palette = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#
 
 type point struct{ x, y float64 }
 
-// series has its points in ascending order of x. Its line goes through the highest at each.
+// series has its points in ascending order of x.
 type series struct {
 	name   string
 	points []point
@@ -38,7 +38,6 @@ type plot struct {
 	x, y          axis
 	series        []series
 	events        []event
-	dense         bool // too many points to mark each
 }
 
 // mark takes events of one name within a second for one, as when runs repeat a fault.
@@ -69,8 +68,8 @@ func (p *plot) add(name string, at point) {
 type axis struct {
 	label     string
 	log       bool
-	waits     bool      // in milliseconds
-	ticks     []float64 // chosen to fit, unless given
+	waits     bool // in milliseconds
+	ticks     []float64
 	values    []float64
 	low, high float64
 }
@@ -78,7 +77,6 @@ type axis struct {
 func (a *axis) fit() {
 	least, most := slices.Min(a.values), max(slices.Max(a.values), 0.01)
 	switch {
-	case a.ticks != nil:
 	case a.waits:
 		a.ticks = roundNumbers(least, min(most, endlessMs-1), 1, 3)
 	default:
@@ -190,17 +188,8 @@ func (p *plot) grid(c *canvas) {
 
 func (p *plot) trace(c *canvas, points []point) {
 	var line []byte
-	highest := bottom
-	for i, at := range points {
-		x, y := p.x.pixel(at.x, left, right), p.y.pixel(at.y, bottom, top)
-		if !p.dense {
-			c.put(`<circle cx="%d" cy="%d" r="4"/>`, x, y)
-		}
-		highest = min(highest, y)
-		if i+1 == len(points) || points[i+1].x != at.x {
-			line = fmt.Appendf(line, " %d,%d", x, highest)
-			highest = bottom
-		}
+	for _, at := range points {
+		line = fmt.Appendf(line, " %d,%d", p.x.pixel(at.x, left, right), p.y.pixel(at.y, bottom, top))
 	}
 	c.put(`<polyline points="%s"/>`, line[1:])
 }

@@ -1,12 +1,10 @@
-// Package figures makes docs/performance.md and its appendix from the
-// committed reports. It promises that every file among those shows in the appendix, however bad
-// its figures; that the others quote the newest runs, and the worst of them; and that the same
-// files always give the same bytes.
+// Package figures makes docs/performance.md from the series in reports/. It promises that every file
+// there shows on the page, however bad its figures; that each figure is the worst of its runs; and
+// that the same files always give the same bytes.
 package figures
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
@@ -17,21 +15,20 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/halden-market/fletch/lab/attack"
 	"github.com/halden-market/fletch/lab/baselines"
-	"github.com/halden-market/fletch/lab/idle"
+	"github.com/halden-market/fletch/lab/capacity"
 	"github.com/halden-market/fletch/lab/report"
 )
 
 // File is one file under reports/.
 type File struct {
 	Path string
-	// Name is its path inside reports/, without extensions.
+	// Name is its own, without folders or extensions.
 	Name string
 }
 
-// Link leads to the file from docs/.
-func (f File) Link() string { return fmt.Sprintf("[%s](../%s)", path.Base(f.Name), f.Path) }
+// link leads to the file from docs/.
+func (f File) link(text string) string { return fmt.Sprintf("[%s](../%s)", text, f.Path) }
 
 // Run is a report of `fletch-lab run` or `node`.
 type Run struct {
@@ -39,16 +36,8 @@ type Run struct {
 	*report.Report
 }
 
-// Cite leads to the run from docs/, and names its commit.
-func (r Run) Cite() string {
-	return fmt.Sprintf("[%s](../%s) at %s", r.Name, r.Path, commit(r.Run.Commit))
-}
-
 // Size counts the run's proxies.
 func (r Run) Size() int { return r.Run.Regions * r.Run.Proxies }
-
-// Last is the run's last phase.
-func (r Run) Last() *report.Phase { return &r.Phases[len(r.Phases)-1] }
 
 // counts reports whether the run has figures. One with a wrong answer has no speed.
 func (r Run) counts() bool { return r.OK && len(r.Phases) > 0 }
@@ -56,16 +45,11 @@ func (r Run) counts() bool { return r.OK && len(r.Phases) > 0 }
 // runName is WORKLOAD-PROXIES[-VARIANT][-N].
 var runName = regexp.MustCompile(`^([a-z-]+)-\d+(?:-(\D.*?))??(?:-(\d+))?$`)
 
-// workload goes by the run's name where it can, which also tells of faults from outside the lab.
-func (r Run) workload() string {
-	if parts := runName.FindStringSubmatch(path.Base(r.Name)); parts != nil {
-		return parts[1]
-	}
-	return r.Run.Workload
-}
+// trial is the name that the run shares with its repeats.
+func (r Run) trial() string { return strings.TrimSuffix(r.Name, "-"+r.repetition()) }
 
 func (r Run) variant() string {
-	if parts := runName.FindStringSubmatch(path.Base(r.Name)); parts != nil {
+	if parts := runName.FindStringSubmatch(r.Name); parts != nil {
 		return parts[2]
 	}
 	return ""
@@ -73,7 +57,7 @@ func (r Run) variant() string {
 
 // repetition is the N of the run's name, if it has one.
 func (r Run) repetition() string {
-	if parts := runName.FindStringSubmatch(path.Base(r.Name)); parts != nil {
+	if parts := runName.FindStringSubmatch(r.Name); parts != nil {
 		return parts[3]
 	}
 	return ""
@@ -85,16 +69,10 @@ type Comparison struct {
 	*baselines.Comparison
 }
 
-// Idle is a report of `fletch-lab idle`.
-type Idle struct {
+// Capacity is a report of `fletch-lab capacity`.
+type Capacity struct {
 	File
-	*idle.Report
-}
-
-// Attacks is a report of `fletch-lab attack`.
-type Attacks struct {
-	File
-	*attack.Report
+	*capacity.Result
 }
 
 // Text is any other file.
@@ -103,45 +81,30 @@ type Text struct {
 	Text string
 }
 
-// Folder is the reports of one folder.
+// Folder is the reports of a folder and its subfolders.
 type Folder struct {
-	Readme      string
 	Runs        Runs
 	Comparisons []Comparison
-	Idles       []Idle
-	Attacks     []Attacks
+	Capacities  []Capacity
 	Texts       []Text
 }
 
-// Runs are sorted by workload, size and name.
+// Runs are sorted by name.
 type Runs []Run
 
-// readFolders reads all reports, by their folder inside reports/. That itself is ".".
-func readFolders(repository fs.FS) (map[string]*Folder, error) {
-	folders := map[string]*Folder{}
-	err := fs.WalkDir(repository, "reports", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || strings.HasPrefix(entry.Name(), ".") {
+func readFolder(files fs.FS, root string) (*Folder, error) {
+	f := &Folder{}
+	err := fs.WalkDir(files, root, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || strings.HasPrefix(entry.Name(), ".") || entry.Name() == "README.md" {
 			return err
 		}
-		inside := strings.TrimSuffix(strings.TrimPrefix(name, "reports/"), ".gz")
-		if folders[path.Dir(inside)] == nil {
-			folders[path.Dir(inside)] = &Folder{}
-		}
-		data, err := unpack(repository, name)
-		if err == nil {
-			err = folders[path.Dir(inside)].add(File{name, strings.TrimSuffix(inside, path.Ext(inside))}, path.Ext(inside), data)
-		}
-		if err != nil {
+		if err := f.add(files, name); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		return nil
 	})
-	for _, f := range folders {
-		slices.SortFunc(f.Runs, func(a, b Run) int {
-			return cmp.Or(cmp.Compare(a.workload(), b.workload()), cmp.Compare(a.Size(), b.Size()), cmp.Compare(a.Name, b.Name))
-		})
-	}
-	return folders, err
+	slices.SortStableFunc(f.Runs, func(a, b Run) int { return strings.Compare(a.Name, b.Name) })
+	return f, err
 }
 
 func unpack(repository fs.FS, name string) ([]byte, error) {
@@ -157,7 +120,18 @@ func unpack(repository fs.FS, name string) ([]byte, error) {
 }
 
 // add tells the kinds of report apart by their fields.
-func (f *Folder) add(file File, extension string, data []byte) error {
+func (f *Folder) add(files fs.FS, name string) error {
+	base := strings.TrimSuffix(path.Base(name), ".gz")
+	extension := path.Ext(base)
+	file := File{name, strings.TrimSuffix(base, extension)}
+	if extension != ".json" && extension != ".jsonl" { // such as a log, which may be large
+		f.Texts = append(f.Texts, Text{File: file})
+		return nil
+	}
+	data, err := unpack(files, name)
+	if err != nil {
+		return err
+	}
 	var fields map[string]json.RawMessage
 	if extension == ".json" {
 		if err := json.Unmarshal(data, &fields); err != nil {
@@ -165,41 +139,17 @@ func (f *Folder) add(file File, extension string, data []byte) error {
 		}
 	}
 	switch {
-	case path.Base(file.Path) == "README.md":
-		f.Readme = string(data)
 	case fields["phases"] != nil:
 		f.Runs = append(f.Runs, Run{File: file})
 		return json.Unmarshal(data, &f.Runs[len(f.Runs)-1].Report)
 	case fields["systems"] != nil:
 		f.Comparisons = append(f.Comparisons, Comparison{File: file})
 		return json.Unmarshal(data, &f.Comparisons[len(f.Comparisons)-1].Comparison)
-	case fields["connections"] != nil:
-		f.Idles = append(f.Idles, Idle{File: file})
-		return json.Unmarshal(data, &f.Idles[len(f.Idles)-1].Report)
-	case fields["attacks"] != nil:
-		f.Attacks = append(f.Attacks, Attacks{File: file})
-		return json.Unmarshal(data, &f.Attacks[len(f.Attacks)-1].Report)
+	case fields["saturated"] != nil:
+		f.Capacities = append(f.Capacities, Capacity{File: file})
+		return json.Unmarshal(data, &f.Capacities[len(f.Capacities)-1].Result)
 	default:
 		f.Texts = append(f.Texts, Text{file, strings.TrimRight(string(data), "\n")})
 	}
 	return nil
-}
-
-// Of picks the runs of one workload.
-func (rs Runs) Of(workload string) Runs {
-	return slices.DeleteFunc(slices.Clone(rs), func(r Run) bool { return r.workload() != workload })
-}
-
-// Workloads lists the runs' workloads, peak first.
-func (rs Runs) Workloads() (names []string) {
-	for _, r := range rs {
-		switch name := r.workload(); {
-		case slices.Contains(names, name):
-		case name == "peak":
-			names = slices.Insert(names, 0, name)
-		default:
-			names = append(names, name)
-		}
-	}
-	return names
 }

@@ -2,9 +2,6 @@ package figures
 
 import (
 	"cmp"
-	"fmt"
-	"path"
-	"slices"
 	"strings"
 
 	"github.com/halden-market/fletch/lab/report"
@@ -19,50 +16,15 @@ var classWords = map[string]string{
 
 func capitalized(text string) string { return strings.ToUpper(text[:1]) + text[1:] }
 
-func newTimeline() plot {
-	return plot{x: axis{label: "seconds"}, y: axis{log: true, waits: true}, dense: true}
-}
-
 // timeline plots one run, with a line for each kind of operation.
 func (r Run) timeline() plot {
-	p := newTimeline()
+	p := plot{x: axis{label: "seconds"}, y: axis{log: true, waits: true}}
 	r.trace(&p, "all checkouts", func(t *report.Timeline) []report.Figure { return t.CheckoutP99Ms })
 	for _, class := range []string{"regional_checkout", "regional_read", "sale_checkout"} {
 		r.trace(&p, classWords[class], func(t *report.Timeline) []report.Figure { return t.P99Ms[class] })
 	}
 	r.markEvents(&p)
 	return p
-}
-
-// timeline plots the checkouts that the workload is about, with a line for each run.
-func (rs Runs) timeline() plot {
-	class := "regional_checkout"
-	if slices.Contains(rs.classes(), "sale_checkout") {
-		class = "sale_checkout"
-	}
-	p := newTimeline()
-	p.title = capitalized(classWords[class]) + ": the slowest 1% in each second"
-	for _, r := range rs.passed() {
-		r.trace(&p, r.inWords(), func(t *report.Timeline) []report.Figure { return t.P99Ms[class] })
-		r.markEvents(&p)
-	}
-	return p
-}
-
-// inWords tells a run from the others of its workload, such as "40 proxies, pull, run 2".
-func (r Run) inWords() string {
-	name := path.Base(r.Name)
-	if !strings.HasPrefix(name, fmt.Sprint(r.workload(), "-", r.Size())) {
-		return strings.ReplaceAll(name, "-", " ")
-	}
-	words := whole(r.Size()) + " proxies"
-	if variant := r.variant(); variant != "" {
-		words += ", " + strings.ReplaceAll(variant, "-", " ")
-	}
-	if n := r.repetition(); n != "" {
-		words += ", run " + n
-	}
-	return words
 }
 
 func (r Run) trace(p *plot, name string, waits func(*report.Timeline) []report.Figure) {

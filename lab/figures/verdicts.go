@@ -20,28 +20,12 @@ const (
 
 // Goals sets the goals for bad days beside all reports in a folder and its subfolders, as Markdown.
 func Goals(folder fs.FS) (string, error) {
-	var all Folder
-	err := fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
-		inside := strings.TrimSuffix(name, ".gz")
-		extension := path.Ext(inside)
-		if err != nil || entry.IsDir() || extension != ".json" && extension != ".jsonl" {
-			return err
-		}
-		data, err := unpack(folder, name)
-		if err == nil {
-			err = all.add(File{name, strings.TrimSuffix(inside, extension)}, extension, data)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-		return nil
-	})
-	slices.SortFunc(all.Runs, func(a, b Run) int { return strings.Compare(path.Base(a.Name), path.Base(b.Name)) })
-	return all.goals(), err
+	all, err := readFolder(folder, ".")
+	if err != nil {
+		return "", err
+	}
+	return all.goals(), nil
 }
-
-// Goals is the same for the page.
-func (p *page) Goals(folder string) string { return p.folder(folder).goals() }
 
 func (f *Folder) goals() string {
 	var rows [][]string

@@ -11,11 +11,9 @@ import (
 
 func init() {
 	root.AddCommand(&cobra.Command{
-		Use:   "figures",
-		Short: "Make " + figures.PagePath + " and its appendix from the files in reports/",
-		Long: `Figures replaces ` + figures.PagePath + `, which has the newest runs of
-each workload, and ` + figures.AppendixPath + `, which has every file under reports/. Run it
-in the repository's root.`,
+		Use:     "figures",
+		Short:   "Make " + figures.PagePath + " from the files in reports/",
+		Long:    `Figures replaces ` + figures.PagePath + ` and its plots. Run it in the repository's root.`,
 		Example: "  fletch-lab figures",
 		Args:    cobra.NoArgs,
 		RunE:    func(*cobra.Command, []string) error { return writeFigures() },

@@ -16,7 +16,7 @@ func init() {
 		Long: `Goals reads every report in the folder and its subfolders. For each goal it prints the limit,
 the worst run's figure and each run's, and then the verdict on each drawn pair. A run that failed
 misses all goals of its workload. Reports named WORKLOAD-PROXIES-before-N are of the code before.`,
-		Example: "  fletch-lab goals reports/bad-days",
+		Example: "  fletch-lab goals reports",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			text, err := figures.Goals(os.DirFS(args[0]))
