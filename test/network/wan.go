@@ -21,7 +21,7 @@ import (
 // clientsIndex stands in a host's index for the clients, who are in this program's own namespace and near every proxy.
 const clientsIndex = 254
 
-// host is a network namespace, with the address 10.77.0.index.
+// host is a network namespace, with the address 10.99.0.index.
 type host struct {
 	name, region string
 	index        int
@@ -29,7 +29,7 @@ type host struct {
 	tasks        chan func() // for a thread in the namespace
 }
 
-func (h *host) addr(port int) string { return fmt.Sprintf("10.77.0.%d:%d", h.index, port) }
+func (h *host) addr(port int) string { return fmt.Sprintf("10.99.0.%d:%d", h.index, port) }
 
 func (h *host) is(name string) bool { return name == h.name || name == h.region || name == "all" }
 
@@ -127,7 +127,7 @@ func openTun(ctx context.Context, index int, tcp string) (*os.File, error) {
 	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
 		return nil, err
 	}
-	_, err = command(ctx, "sh", "-ec", `ip link set lo up; ip addr add "10.77.0.$0/24" dev wan; ip link set wan txqueuelen 20000 up
+	_, err = command(ctx, "sh", "-ec", `ip link set lo up; ip addr add "10.99.0.$0/24" dev wan; ip link set wan txqueuelen 20000 up
 		echo "$1" > /proc/sys/net/ipv4/tcp_congestion_control`, fmt.Sprint(index), tcp)
 	return os.NewFile(uintptr(fd), "tun"), err
 }
