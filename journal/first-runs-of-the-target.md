@@ -8,3 +8,4 @@ The simulator has costs for rounds, syncs and bytes. It has no kernel, TLS, coll
    and the whole sale collapsed on them. The smallest fleet that answers is 40 proxies on machines of their own.
 2. **Does `record-sale` hold on 400 real proxies,** with its 300,000 streams, and through its holder's death?
 3. **Is every checkout answered on 1,000 machines of one core,** in `peak`, `hot-block` and `churn`? When it was last tried, on 400, `hot-block` [needed two](full-scale.md).
+   Whether one such core, less its tunnel and its host's share, can hold the block does not take 1,000 to answer, so 50 come first, each with the load that it would have among 1,000.
