@@ -33,6 +33,13 @@ type base struct {
 	change []byte
 }
 
+// usualChange is a topic's change that was last asked for. Streams have their turns in the same order in each
+// pass, so the next one has most likely got as far as the last.
+type usualChange struct {
+	version object.Version // that it starts from
+	change  []byte
+}
+
 // changeFrom returns the growth of the version, the patch, and the end of an event. It is empty if the whole state must be sent.
 func (t *topic) changeFrom(version object.Version, count *tally) []byte {
 	for i := len(t.bases) - 1; i >= 0; i-- {
@@ -41,6 +48,7 @@ func (t *topic) changeFrom(version object.Version, count *tally) []byte {
 				b.change = encodeChange(b, &t.shown)
 				count.compared += len(b.value) + len(t.shown.Value)
 			}
+			t.usual = usualChange{version, b.change}
 			return b.change
 		}
 	}
@@ -79,7 +87,7 @@ func (h *history) advance(t *topic, now time.Duration) {
 			}
 			t.bases = append(t.bases, base{version: t.shown.Version, value: t.shown.Value, outdated: now})
 		}
-		t.encoded, t.wanted = nil, false
+		t.encoded, t.wanted, t.usual = nil, false, usualChange{}
 	}
 	t.shown = t.latest
 }

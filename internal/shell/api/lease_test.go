@@ -31,7 +31,7 @@ func (s *leasedStream) expect(ageMs, aMs, bMs int, want string) {
 	}
 	b := s.fill(nil, now, new(tally))
 	if s.owesHeartbeat(len(b), now) {
-		b = s.appendHeartbeat(b, now, s.lease(now))
+		b = s.appendHeartbeat(b, now, s.lease())
 	}
 	brief := strings.NewReplacer("event: ", "", "\ndata: {\"key\":\"", " ", `","version":0}`, "", `"}`, "", "\n\n", ";")
 	if got := brief.Replace(string(b)); got != want {

@@ -96,7 +96,7 @@ func (s *stream) send(now time.Duration, scratch []byte, count *tally) (more boo
 		}
 		told := len(b) < writeBytes
 		if s.owesHeartbeat(len(b), now) {
-			b = s.appendHeartbeat(b, now, s.lease(now))
+			b = s.appendHeartbeat(b, now, s.lease())
 		}
 		if len(b) != 0 {
 			s.tookAt = now
@@ -121,7 +121,7 @@ func (s *stream) owesHeartbeat(filled int, now time.Duration) bool {
 	switch {
 	case filled >= writeBytes:
 		return false
-	case s.leased && now >= s.leaseEnds-renewBefore && s.lease(now) >= s.leaseEnds+leastRenewal:
+	case s.leased && now >= s.leaseEnds-renewBefore && s.lease() >= s.leaseEnds+leastRenewal:
 		return true
 	case filled == 0:
 		return now-s.beatAt >= heartbeatEvery
@@ -130,13 +130,7 @@ func (s *stream) owesHeartbeat(filled int, now time.Duration) bool {
 }
 
 // lease is until when its client may take its keys for live, once all has been told.
-func (s *stream) lease(now time.Duration) time.Duration {
-	until := now + watch.LiveFor
-	for i := range s.keys {
-		until = s.keys[i].cursor.Lease(&s.keys[i].topic.shown, until)
-	}
-	return until
-}
+func (s *stream) lease() time.Duration { return s.staleAt - watch.StaleAfter + watch.LiveFor }
 
 // appendHeartbeat appends a comment with the stream's age in milliseconds. By it a client can tell a quiet stream
 // from a dead one, and news from what has been waiting in buffers. The age at which its lease ends may follow.
@@ -156,41 +150,59 @@ func (s *stream) appendHeartbeat(b []byte, now, leaseEnds time.Duration) []byte 
 }
 
 // fill appends events, up to about writeBytes. If it appends less, all has been told.
+//
+// A crowd goes through this loop ten million times a second, so it calls nothing for a key that stays live, but to copy its change.
 func (s *stream) fill(b []byte, now time.Duration, count *tally) []byte {
 	b = s.resume(b)
 	staleAt := now + watch.StaleAfter
-	changed := -1 // the key with whose change b ends
+	key, changed := s.first, -1 // b ends with a change of the latter
 	for left := len(s.keys); left > 0 && len(b) < writeBytes; left-- {
-		key := s.first
 		w := &s.keys[key]
-		for len(b) < writeBytes {
-			had := w.cursor.Version()
-			event := w.cursor.Next(&w.topic.shown, now)
-			if event == watch.Nothing {
-				break
-			}
+		t, had := w.topic, w.cursor.Version()
+		switch live := w.cursor.StaysLive(&t.shown, now); {
+		case live && had == t.shown.Version:
+		case live && s.changes && had == t.usual.version && len(t.usual.change) > 0 && len(b)+len(t.usual.change) < writeBytes:
+			w.cursor.Take(&t.shown)
 			count.events++
-			if event == watch.Object && s.changes {
-				w.topic.wanted = true
-				if s.rest = w.topic.changeFrom(had, count); len(s.rest) > 0 {
-					b, changed = s.resume(appendChange(b, changed, key)), key
-					continue
-				}
-			}
-			b, changed = s.appendEvent(b, w, event, now, count), -1
+			b, changed = append(appendChange(b, changed, key), t.usual.change...), key
+		default:
+			b, changed = s.appendEvents(b, changed, key, now, count)
 		}
-		if at, needed := w.cursor.Wake(&w.topic.shown); needed {
+		if at, needed := w.cursor.Wake(&t.shown); needed {
 			staleAt = min(staleAt, at)
 		}
-		s.first++
-		if s.first == len(s.keys) {
-			s.first, changed = 0, -1
+		key++
+		if key == len(s.keys) {
+			key, changed = 0, -1
 		}
 	}
+	s.first = key
 	if len(b) < writeBytes {
 		s.first, s.staleAt = 0, staleAt
 	}
 	return b
+}
+
+// appendEvents appends what is due of one key. It takes and returns the key with whose change b ends, or -1.
+func (s *stream) appendEvents(b []byte, changed, key int, now time.Duration, count *tally) (_ []byte, _ int) {
+	w := &s.keys[key]
+	for len(b) < writeBytes {
+		had := w.cursor.Version()
+		event := w.cursor.Next(&w.topic.shown, now)
+		if event == watch.Nothing {
+			break
+		}
+		count.events++
+		if event == watch.Object && s.changes {
+			w.topic.wanted = true
+			if s.rest = w.topic.changeFrom(had, count); len(s.rest) > 0 {
+				b, changed = s.resume(appendChange(b, changed, key)), key
+				continue
+			}
+		}
+		b, changed = s.appendEvent(b, w, event, now, count), -1
+	}
+	return b, changed
 }
 
 func (s *stream) appendEvent(b []byte, w *watched, event watch.Event, now time.Duration, count *tally) []byte {

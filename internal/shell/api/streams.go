@@ -44,6 +44,7 @@ type topic struct {
 
 	// These are the writer's.
 	shown    watch.Copy
+	usual    usualChange
 	encoded  []byte // the event of shown, or nil if nobody has needed it
 	wanted   bool   // shown has gone to a stream that takes changes
 	bases    []base // oldest first

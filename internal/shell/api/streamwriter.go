@@ -26,7 +26,7 @@ const (
 	crowdedPass           = 300 * time.Millisecond
 	// turnCost is that of looking at one key of a stream, and eventCost what a write takes beyond
 	// admit.SyscallCost. debtLimit is how much work is paid for at once.
-	turnCost  = 20 * time.Nanosecond
+	turnCost  = 10 * time.Nanosecond
 	eventCost = 6 * time.Microsecond
 	debtLimit = admit.Burst / 4
 	// compareCost is that of a byte of the values that a patch is made of.
