@@ -14,10 +14,10 @@ const (
 	// reviewEvery is how often all streams are looked over for what is due without news.
 	reviewEvery = 50 * time.Millisecond
 	// A pass is given passTime for each of its writes, and longestPass at most. So a few watchers
-	// get every state at once, and hundreds share the states of 100 ms in one write each.
+	// get every state at once, and a thousand share the states of 200 ms in one write each.
 	passTime    = 200 * time.Microsecond
-	longestPass = 100 * time.Millisecond
-	// Above busyLoad a pass is given twice as long. Such a proxy is most likely the holder of a sale,
+	longestPass = 200 * time.Millisecond
+	// Above busyLoad each write is given twice as long. Such a proxy is most likely the holder of a sale,
 	// whose time is precious, and whose own watchers have no distance to wait for.
 	busyLoad = 0.5
 	// A crowd's pass is given crowdTime for each write and changeTime for each event, and crowdedPass at most.
@@ -36,10 +36,11 @@ const (
 // PassLength is the least time from the start of a pass that made some writes of some events to the start of
 // the next, in a process that has lately used so many processors.
 func PassLength(writes, events int, load float64) time.Duration {
-	length := min(time.Duration(writes)*passTime, longestPass)
+	each := passTime
 	if load > busyLoad {
-		length *= 2
+		each *= 2
 	}
+	length := min(time.Duration(writes)*each, longestPass)
 	return max(length, min(time.Duration(writes)*crowdTime+time.Duration(events)*changeTime, crowdedPass))
 }
 
