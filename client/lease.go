@@ -1,7 +1,6 @@
 package client
 
 import (
-	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -23,10 +22,7 @@ type lease struct {
 	ends time.Time
 }
 
-func newLease() *lease {
-	now := time.Now()
-	return &lease{at: now, ends: now.Add(firstLease)}
-}
+func newLease(headAt time.Time) *lease { return &lease{at: headAt, ends: headAt.Add(firstLease)} }
 
 // renew takes a comment, and reports whether it was a heartbeat. It allows for a proxy's clock that is slower than ours
 // by a thousandth. A proxy from before cluster version 2 names no end.
@@ -56,30 +52,54 @@ func parseMillis(text string) (d time.Duration, isNumber bool) {
 func (l *lease) ended() bool { return time.Now().After(l.ends) }
 
 // timedReader runs its timers only while it waits, so that a slow caller is not taken for a silent proxy.
+//
+// A read cannot be interrupted without ending the stream, so another goroutine makes it.
 type timedReader struct {
-	io.Reader
-	silence *time.Timer
-	lease   *lease
-	lapse   func() // is called if the lease ends during a read, on the caller's goroutine
+	lease  *lease
+	lapse  func() // is called if the lease ends during a read, on the caller's goroutine
+	hangUp func()
+	alarm  *time.Timer
+	wanted chan []byte
+	got    chan readResult
 }
 
-func (r timedReader) Read(p []byte) (n int, err error) {
-	r.silence.Reset(watchSilence)
-	done := make(chan struct{})
+type readResult struct {
+	n   int
+	err error
+}
+
+func newTimedReader(o *opening, last *lease, lapse func()) *timedReader {
+	r := &timedReader{last, lapse, o.cancel, time.NewTimer(watchSilence), make(chan []byte, 1), make(chan readResult, 1)}
 	go func() {
-		defer close(done)
-		n, err = r.Reader.Read(p)
-		r.silence.Stop()
+		for p := range r.wanted {
+			n, err := o.stream.Read(p)
+			r.got <- readResult{n, err}
+		}
 	}()
-	left := time.Until(r.lease.ends)
+	return r
+}
+
+func (r *timedReader) close() { close(r.wanted) }
+
+func (r *timedReader) Read(p []byte) (int, error) {
+	r.wanted <- p
+	left := min(time.Until(r.lease.ends), watchSilence)
 	if left <= 0 {
 		left = realWait
 	}
+	r.alarm.Reset(left)
+	var got readResult
 	select {
-	case <-done:
-	case <-time.After(left):
+	case got = <-r.got:
+	case <-r.alarm.C:
+		silence := time.AfterFunc(watchSilence-left, func() {
+			if len(r.got) == 0 {
+				r.hangUp()
+			}
+		})
 		r.lapse()
-		<-done
+		got = <-r.got
+		silence.Stop()
 	}
-	return n, err
+	return got.n, got.err
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"iter"
 	"math/rand/v2"
 	"net/http"
@@ -68,6 +67,7 @@ func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, err
 				w.names = append(w.names, key)
 			}
 		}
+		w.openings = openings{client: c, path: watchPath(w.names), pending: map[int]*opening{}, answered: make(chan *opening)}
 		if err := w.run(ctx); err != nil && ctx.Err() == nil {
 			yield(Event{}, err)
 		}
@@ -81,6 +81,7 @@ type watch struct {
 	keys     map[string]*watchedKey
 	tell     func(Event)
 	patience time.Duration
+	openings openings
 	// losses are forgotten once a stream has given the state of every key.
 	losses losses
 	// refuge is the proxy whose stream ended last with a key live, and leftAt is when the search for a better one began.
@@ -115,7 +116,15 @@ func (w *watch) run(ctx context.Context) *Error {
 		proxy, returning := w.choose()
 		opened := time.Now()
 		w.heardAt = time.Time{}
-		end := w.client.tokens.use(ctx, func(token string) result { return w.follow(ctx, w.client.proxies.urls[proxy], token) })
+		end := w.client.tokens.use(ctx, func(token string) result {
+			o, failed := w.openings.await(ctx, proxy, token)
+			if failed != nil {
+				return result{err: failed}
+			}
+			defer o.close()
+			proxy = o.proxy
+			return result{err: failure(Refused, w.read(o))}
+		})
 		if ctx.Err() != nil {
 			break
 		}
@@ -184,31 +193,8 @@ func (w *watch) leave(proxy int, opened time.Time, live int) {
 	w.losses[proxy] += min(time.Since(lostSince), watchSilence) // a long stream was not all loss
 }
 
-// follow reads one stream to its end, which is always a failure.
-func (w *watch) follow(ctx context.Context, base, token string) result {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(watchSilence, cancel)
-	defer silence.Stop()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, base+watchPath(w.names), nil)
-	if err != nil {
-		return result{err: failure(Refused, err)}
-	}
-	req.Header.Set("Authorization", "Bearer "+token)
-	resp, err := w.client.send(req)
-	if err != nil {
-		return result{err: failure(Refused, err)}
-	}
-	defer func() { _ = resp.Body.Close() }()
-	if resp.StatusCode != http.StatusOK {
-		body, _ := io.ReadAll(resp.Body)
-		return result{err: parseProblem(resp, body)}
-	}
-	silence.Stop()
-	return result{err: failure(Refused, w.read(resp.Body, silence))}
-}
-
-func (w *watch) read(stream io.Reader, silence *time.Timer) error {
+// read follows one stream to its end, which is always a failure.
+func (w *watch) read(o *opening) error {
 	for _, key := range w.keys {
 		key.mentioned = false
 		key.stated = false
@@ -216,8 +202,10 @@ func (w *watch) read(stream io.Reader, silence *time.Timer) error {
 	}
 	w.behind = false
 	w.leaveAt = time.Time{}
-	last := newLease()
-	lines := bufio.NewScanner(timedReader{stream, silence, last, func() { w.setBehind(true) }})
+	last := newLease(o.headAt)
+	reader := newTimedReader(o, last, func() { w.setBehind(true) })
+	defer reader.close()
+	lines := bufio.NewScanner(reader)
 	lines.Buffer(nil, longestLine)
 	var e Event
 	var changes []byte

@@ -81,7 +81,7 @@ func NewCrowd(config Config) (*Crowd, error) {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	transport := exitTransport{&http.Transport{
 		DialContext: dial, DisableCompression: true,
-		TLSClientConfig: c.TLS, TLSHandshakeTimeout: 5 * time.Second,
+		TLSClientConfig: c.TLS, TLSHandshakeTimeout: 10 * time.Second,
 	}}
 	for _, w := range c.Watchers {
 		if seat := [2]int{w.Region, w.Proxy}; c.clients[seat] == nil {

@@ -129,6 +129,7 @@ type exitBody struct {
 
 // Read is called only when the client has passed on all events that it had, so it is the place to hang up.
 func (b *exitBody) Read(p []byte) (int, error) {
+	b.exit.streaming.Store(true) // the client may have asked another proxy too, before it took this stream
 	b.exit.reading.Store(true)
 	defer b.exit.reading.Store(false)
 	for b.passes == 0 {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -31,11 +32,13 @@ type scenario struct {
 	Timeout   int    `json:"timeout_s"`
 	Hedge     int    `json:"hedge_after_s"`
 	Warm      bool   `json:"warm"` // the client makes a write before the trouble begins
-	Do        string `json:"do"`   // put or get
+	Do        string `json:"do"`   // put, get, or watch until there is a state
 	Size      int    `json:"kB"`
 	// Ends is the outcome, unless that is success. MostCopies, unless 0, is how often the value may cross the link.
 	Ends       string `json:"ends"`
 	MostCopies int    `json:"most_copies"`
+	// MostConnections, unless 0, is how many the client may make.
+	MostConnections int `json:"most_connections"`
 }
 
 // scenarioOrder is what a player is told.
@@ -62,15 +65,29 @@ func playInGo(t *testing.T, o scenarioOrder, ready func()) string {
 		check(t, err)
 	}
 	ready()
-	if o.Do == "put" {
+	switch o.Do {
+	case "put":
 		_, err = c.Put(t.Context(), o.Key, o.Value)
-	} else {
+	case "watch":
+		return awaitState(t, c, o)
+	default:
 		err = expectValue(t, c, o)
 	}
 	if err != nil {
 		return string(client.OutcomeOf(err))
 	}
 	return "success"
+}
+
+func awaitState(t *testing.T, c *client.Client, o scenarioOrder) string {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(o.Timeout)*time.Second)
+	defer cancel()
+	for e := range c.Watch(ctx, o.Key) {
+		if string(e.Value) == strconv.Quote(o.Value) {
+			return "success"
+		}
+	}
+	return "no state"
 }
 
 func expectValue(t *testing.T, c *client.Client, o scenarioOrder) error {
@@ -133,7 +150,7 @@ func (s scenario) play(t *testing.T, c *cluster, key string, play player, ready 
 	direct, err := client.New(client.Config{URLs: []string{proxy.URL}, Token: c.Token, CAFile: o.caFile})
 	check(t, err)
 	defer direct.Close()
-	if s.Do == "get" {
+	if s.Do != "put" {
 		_, err := direct.Put(t.Context(), key, o.Value)
 		check(t, err)
 	}
@@ -152,6 +169,9 @@ func (s scenario) play(t *testing.T, c *cluster, key string, play player, ready 
 	const overhead = 40 // kB, for handshakes and probes
 	if s.MostCopies > 0 && crossed > s.MostCopies*s.Size+overhead {
 		t.Error("there were too many copies")
+	}
+	if made := int(network.connections.Load()); s.MostConnections > 0 && made > s.MostConnections {
+		t.Errorf("it made %d connections", made)
 	}
 	if ended == "success" {
 		check(t, expectValue(t, direct, o))

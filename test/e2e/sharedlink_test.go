@@ -33,27 +33,40 @@ func (l *sharedLink) schedule(bytes int) (arrives time.Time) {
 // surroundings is the network between one client and a proxy, which it shows under any number of addresses.
 // All work well until the trouble begins. Like a balancer, it takes the client's bytes long before it passes them on.
 type surroundings struct {
-	proxy    string
-	trouble  atomic.Bool
-	up, down sharedLink
+	proxy       string
+	trouble     atomic.Bool
+	up, down    sharedLink
+	connections atomic.Int32
 }
 
-// offer returns an address at which the proxy is "up", "slow", "silent" or "dead".
+// crowdedWait is how long a crowded proxy keeps each connection in line.
+const crowdedWait = 5500 * time.Millisecond
+
+// offer returns an address at which the proxy is "up", "slow", "silent", "dead" or "crowded".
 func (s *surroundings) offer(t *testing.T, kind string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			if kind == "dead" {
-				_ = near.Close()
-			} else if far, err := net.Dial("tcp", s.proxy); err == nil {
-				go s.relay(far, near, kind, &s.up)
-				go s.relay(near, far, kind, &s.down)
-			}
+			s.connections.Add(1)
+			go s.connect(near, kind)
 		}
 	}()
 	return listener.Addr().String()
+}
+
+func (s *surroundings) connect(near net.Conn, kind string) {
+	if kind == "crowded" {
+		time.Sleep(crowdedWait)
+		kind = "up"
+	}
+	if kind == "dead" {
+		_ = near.Close()
+	} else if far, err := net.Dial("tcp", s.proxy); err == nil {
+		go s.relay(far, near, kind, &s.up)
+		s.relay(near, far, kind, &s.down)
+	}
 }
 
 func (s *surroundings) relay(to io.WriteCloser, from io.Reader, kind string, link *sharedLink) {

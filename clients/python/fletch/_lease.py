@@ -13,9 +13,9 @@ class Lease:
     stands still, even unawares, cannot keep an old state live.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, head_at: float) -> None:
         self._age = 0.0  # of the stream, as the last heartbeat gave it
-        self._at = time.monotonic()  # when that would have come if nothing had held it up
+        self._at = head_at  # when that would have come if nothing had held it up
         self.late = False  # it did not
         self._ends = self._at + FIRST_LEASE
 

@@ -70,14 +70,14 @@ class Proxy:
     def avoid(self) -> None:
         self.failed_at = time.monotonic()
 
-    def connect(self, timeout: float) -> http.client.HTTPConnection:
+    def connect(self, timeout: float, *, patient: bool = False) -> http.client.HTTPConnection:
         """Returns an open connection. If it raises, nothing has been sent."""
         while idle := self._take_idle():
             connection, kept_at = idle
             if time.monotonic() - kept_at < IDLE_FOR and not _readable(connection.sock):  # a readable one has been closed
                 return connection
             connection.close()
-        host, timeout = self._url.hostname or "", min(timeout, CONNECT_TIMEOUT)
+        host, timeout = self._url.hostname or "", timeout if patient else min(timeout, CONNECT_TIMEOUT)
         if self._tls:
             connection = http.client.HTTPSConnection(host, self._port, timeout=timeout, context=self._tls)
         else:

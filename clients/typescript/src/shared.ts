@@ -187,7 +187,9 @@ class Member {
     this.#post({ type: "regroup" });
     const tickets = await patiently(`${this.#group} reading`, frozenMs, () => ticketsOf(this.#group));
     const source = ownSource(this.#open, keysOf([{ keys: this.#keys }, ...tickets]), round);
-    const head = await source();
+    const reminder = setInterval(() => this.#post({ type: "regroup" }), carrierSilenceMs); // or another would take over, and lose the place in the proxy's line
+    round.addEventListener("abort", () => clearInterval(reminder));
+    const head = await source().finally(() => clearInterval(reminder));
     round.throwIfAborted();
     if (head?.type !== "head") return this.#refused(head, tickets.length > 1);
     const stream = this.#ticket.id;

@@ -2,6 +2,7 @@ import { parseProblem } from "./attempt.js";
 import { States, watchPath } from "./changes.js";
 import { FletchError, type Problem } from "./error.js";
 import { Lease, silenceMs } from "./lease.js";
+import { Openings, type Opened } from "./openings.js";
 import { backoff, permanent } from "./operation.js";
 import { sleep } from "./progress.js";
 import { choose, lose, type Losses, type Proxy } from "./proxies.js";
@@ -39,6 +40,7 @@ interface WatchedKey {
 }
 
 interface End {
+  proxy: Proxy;
   problem: Problem;
 }
 
@@ -47,6 +49,7 @@ export class Watch<T> {
   readonly #proxies: Proxy[];
   readonly #keys: Map<string, WatchedKey>;
   readonly #tokens: Tokens;
+  readonly #openings: Openings;
   readonly #decode: (text: string) => unknown;
   /** They are forgotten once a stream has given the state of every key. */
   readonly #losses: Losses = new Map();
@@ -71,15 +74,31 @@ export class Watch<T> {
     this.#keys = new Map(keys.map((key) => [key, { stale: false, mentioned: false, stated: false, doubted: false }]));
     this.#tokens = tokens;
     this.#decode = decode;
+    this.#openings = new Openings((proxy, token, signal) => {
+      const headers = { Authorization: `Bearer ${token}` };
+      const open: Open = (keys, signal) => proxy.cluster.fetch(proxy.url + watchPath(keys), { headers, redirect: "manual", signal });
+      return sharedSource(proxy.url, token, open, [...this.#keys.keys()], signal);
+    });
   }
 
   async *run(signal?: AbortSignal): AsyncGenerator<WatchEvent<T>> {
+    const giveUp = () => this.#openings.giveUp();
+    signal?.addEventListener("abort", giveUp);
+    try {
+      yield* this.#reconnect(signal);
+    } finally {
+      signal?.removeEventListener("abort", giveUp);
+      giveUp();
+    }
+  }
+
+  async *#reconnect(signal?: AbortSignal): AsyncGenerator<WatchEvent<T>> {
     const began = performance.now();
     for (let pauseMs = firstPauseMs; !signal?.aborted; pauseMs = Math.min(2 * pauseMs, longestPauseMs)) {
       const opened = performance.now();
-      const { proxy, returning } = this.#choose(opened);
+      const { proxy: chosen, returning } = this.#choose(opened);
       this.#heardAt = -Infinity;
-      const { problem } = yield* this.#connect(proxy, signal);
+      const { proxy, problem } = yield* this.#connect(chosen, signal);
       if (signal?.aborted) return;
       const now = performance.now();
       const live = this.#liveKeys();
@@ -129,36 +148,37 @@ export class Watch<T> {
       const fresh = await this.#tokens.get(signal, token);
       return fresh === token ? end : yield* this.#follow(proxy, fresh, signal);
     } catch (cause) {
-      return { problem: noToken(cause) };
+      return { proxy, problem: noToken(cause) };
     }
   }
 
   /** Reads one stream to its end, which is always a failure. */
   async *#follow(proxy: Proxy, token: string, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
-    const headers = { Authorization: `Bearer ${token}` };
-    const controller = new AbortController();
-    const abort = () => controller.abort();
+    let opened: Opened | undefined;
+    const abort = () => opened?.controller.abort();
     // The timer runs only while we wait, so that a slow caller is not taken for a silent proxy.
     const timed = <R>(waited: Promise<R>): Promise<R> => {
       const timer = setTimeout(abort, silenceMs);
       return waited.finally(() => clearTimeout(timer));
     };
     signal?.addEventListener("abort", abort);
-    if (signal?.aborted) abort();
     try {
-      const open: Open = (keys, signal) => proxy.cluster.fetch(proxy.url + watchPath(keys), { headers, redirect: "manual", signal });
-      const source = await sharedSource(proxy.url, token, open, [...this.#keys.keys()], controller.signal);
+      signal?.throwIfAborted();
+      opened = await this.#openings.wait(proxy, token);
+      signal?.throwIfAborted();
+      const { source } = opened;
       const next = () => timed(source());
-      let piece = await next();
+      let piece = opened.first;
+      proxy = opened.proxy;
       this.#behind = false;
       for (let lease: Lease | undefined; piece?.type === "head"; ) {
         lease = new Lease(piece.at, lease);
         piece = yield* this.#read(proxy, next, lease, new States(piece.keys));
       }
-      if (piece?.type === "refusal") return { problem: parseProblem(piece.response, await timed(piece.response.text())) };
-      return { problem: { outcome: "refused", detail: "the stream has ended" } };
+      if (piece?.type === "refusal") return { proxy, problem: parseProblem(piece.response, await timed(piece.response.text())) };
+      return { proxy, problem: { outcome: "refused", detail: "the stream has ended" } };
     } catch (cause) {
-      return { problem: { outcome: "refused", detail: String(cause), cause } };
+      return { proxy, problem: { outcome: "refused", detail: String(cause), cause } };
     } finally {
       signal?.removeEventListener("abort", abort);
       abort();

@@ -9,9 +9,18 @@ const client = new Client({ urls: order.urls, token: order.token, timeoutMs: 100
 if (order.warm) await client.put(`${order.key}-warm`, 1, { timeoutMs: 60_000 });
 console.log("ready");
 await lines.next();
+
+async function awaitState(): Promise<string> {
+  for await (const event of client.watch([order.key], { signal: AbortSignal.timeout(1000 * order.timeout_s) })) {
+    if (event.type === "object" && event.value === order.value) return "success";
+  }
+  return "no state";
+}
+
 try {
   if (order.do === "put") await client.put(order.key, order.value);
-  console.log(order.do === "put" || (await client.get(order.key))?.value === order.value ? "success" : "a wrong value");
+  if (order.do === "watch") console.log(await awaitState());
+  else console.log(order.do === "put" || (await client.get(order.key))?.value === order.value ? "success" : "a wrong value");
 } catch (error) {
   console.log((error as FletchError).outcome);
 }
