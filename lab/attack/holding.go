@@ -109,6 +109,7 @@ func keepAwake(c held) {
 
 func listen(c held) { _, _ = io.Copy(io.Discard, c.Reader) }
 
+// keysPerWatch is the most new keys that a user's watch may have without waiting for the rate that all users share.
 const keysPerWatch = 64
 
 func putWatched(ctx context.Context, t *Target) error {

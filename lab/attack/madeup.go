@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/watch"
 )
 
 // These attacks ask for keys that fit a rule and do not exist. No two accounts share one.
@@ -27,11 +29,19 @@ func init() {
 	}, Attack{
 		Name: "crowd-made-up-watches", About: "SIZE accounts each keep a watch of 64 made-up keys", Size: 300,
 		Shoppers: true, NoDearerThan: reads,
-		Run: func(ctx context.Context, t *Target) error { return watchMadeUp(ctx, t, listen) },
+		Run: func(ctx context.Context, t *Target) error { return watchMadeUp(ctx, t, keysPerWatch, listen) },
 	}, Attack{
 		Name: "crowd-fleeting-watches", About: "the same, but they hang up at once and watch 64 others", Size: 300,
 		Shoppers: true, NoDearerThan: reads,
-		Run: func(ctx context.Context, t *Target) error { return watchMadeUp(ctx, t, func(held) {}) },
+		Run: func(ctx context.Context, t *Target) error { return watchMadeUp(ctx, t, keysPerWatch, func(held) {}) },
+	}, Attack{
+		Name: "crowd-made-up-stadiums", About: "SIZE accounts each keep a watch of as many made-up keys as one may have", Size: 300,
+		Shoppers: true, NoDearerThan: reads,
+		Run: func(ctx context.Context, t *Target) error { return watchMadeUp(ctx, t, watch.MaxKeys, listen) },
+	}, Attack{
+		Name: "crowd-fleeting-stadiums", About: "the same, but they hang up at once and watch as many others", Size: 300,
+		Shoppers: true, NoDearerThan: reads,
+		Run: func(ctx context.Context, t *Target) error { return watchMadeUp(ctx, t, watch.MaxKeys, func(held) {}) },
 	})
 }
 
@@ -39,7 +49,7 @@ func init() {
 func madeUpKey() string { return fmt.Sprintf("%s%x", Prefix, rand.Uint64()) }
 
 // watchMadeUp has each account watch new keys whenever keep returns or she has been refused.
-func watchMadeUp(ctx context.Context, t *Target, keep func(held)) error {
+func watchMadeUp(ctx context.Context, t *Target, count int, keep func(held)) error {
 	crowd, err := t.Crowd(t.Size)
 	if err != nil {
 		return err
@@ -47,7 +57,7 @@ func watchMadeUp(ctx context.Context, t *Target, keep func(held)) error {
 	began := time.Now()
 	return Swarm(ctx, len(crowd), func(ctx context.Context, i int) error {
 		time.Sleep(time.Until(began.Add(holdingPause * time.Duration(i) / time.Duration(len(crowd)))))
-		keys := make([]string, keysPerWatch)
+		keys := make([]string, count)
 		for k := range keys {
 			keys[k] = "key=" + madeUpKey()
 		}
