@@ -40,7 +40,11 @@ func (s *Shelf) rush() *wire.Rush {
 }
 
 // Swamped reports whether the shelf is in a rush with so many operations that their procedures should leave the core's thread.
-func (x *Executor) Swamped() bool {
-	s := x.shelf
-	return s.rush() != nil && int(s.Stats.Load(s.Env.Now)) >= s.Env.Scale.Of(swampedFrom)
+func (x *Executor) Swamped() bool { return x.shelf.rushesWith(swampedFrom) }
+
+// NearlySwamped is for a leader that may be too new to have measured all of its load.
+func (x *Executor) NearlySwamped() bool { return x.shelf.rushesWith(swampedFrom / 2) }
+
+func (s *Shelf) rushesWith(operations int) bool {
+	return s.rush() != nil && int(s.Stats.Load(s.Env.Now)) >= s.Env.Scale.Of(operations)
 }
