@@ -33,10 +33,12 @@ func (s *Schedule) Receive(m wire.ShelfMessage) bool {
 	}
 	switch request := m.(type) {
 	case *wire.FollowUpsRequest:
+		s.indexVisitors(0)
 		response := &wire.FollowUpsResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID, Counts: s.Waiting()}
 		response.Found, response.More = s.list(request.Query)
 		s.env.Send(request.ReplyTo.Proxy, response)
 	case *wire.DropRequest:
+		s.indexVisitors(0)
 		s.drop(request)
 	default:
 		return false

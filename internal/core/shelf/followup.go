@@ -13,7 +13,7 @@ import (
 // changes ends and is added again.
 type FollowUpObserver interface {
 	// Added tells of one that has been scheduled here, or whose carrier has arrived.
-	Added(carrier object.Key, f *object.FollowUp)
+	Added(carrier *object.Object, f *object.FollowUp)
 	// Ended tells of one that its carrier no longer has.
 	Ended(f *object.FollowUp)
 	// Left tells of one whose carrier has left the shelf.
@@ -75,7 +75,7 @@ func (s *State) schedule(c *Schedule) {
 	s.bytes += FollowUpsWeight(c.FollowUp)
 	s.count(c.FollowUp, 1)
 	if s.observer != nil {
-		s.observer.Added(o.Key, c.FollowUp)
+		s.observer.Added(o, c.FollowUp)
 	}
 }
 
@@ -106,7 +106,7 @@ func (s *State) followUpsArrived(o *object.Object) {
 	for _, f := range o.FollowUps {
 		s.count(f, 1)
 		if s.observer != nil {
-			s.observer.Added(o.Key, f)
+			s.observer.Added(o, f)
 		}
 	}
 }
