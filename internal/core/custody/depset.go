@@ -44,8 +44,11 @@ func (d depSets) find(key object.Key) *depSet {
 // the newcomer's instead, each operation on a hot object would make the path to its root longer.
 func (d depSets) union(keys []object.Key) {
 	var merged *depSet
+	before := make([]*depSet, 0, object.MaxKeys)
 	for _, key := range keys {
-		switch s := d[key]; {
+		s := d[key]
+		before = append(before, s)
+		switch {
 		case s == nil:
 		case merged == nil:
 			merged = s.root()
@@ -58,8 +61,10 @@ func (d depSets) union(keys []object.Key) {
 	if merged == nil {
 		merged = &depSet{}
 	}
-	for _, key := range keys {
-		d[key] = merged
+	for i, key := range keys {
+		if before[i] != merged {
+			d[key] = merged
+		}
 	}
 }
 
