@@ -59,6 +59,7 @@ type work struct {
 	client   *rest.Client
 	driver   *load.Driver
 	crowd    *watchers.Crowd
+	idlers   idlers
 	history  *history.Writer
 	file     string
 	limit    int // of connections
@@ -78,7 +79,7 @@ const (
 	Load Stage = iota + 1
 	Warm
 	Play
-	Disperse // the watchers
+	Disperse // the watchers and the idle shoppers
 	Resolve
 	Audit
 	Seal // closes the history
@@ -101,6 +102,7 @@ type State struct {
 	Error string
 	load.Progress
 	Failures []report.Failure
+	Idle     report.Idle // from the end of Disperse
 }
 
 // Prepare takes the plan. It does nothing the second time.
@@ -209,7 +211,7 @@ func (w *work) perform(ctx context.Context, cue Cue) error {
 		both.Go(func() error { return w.driver.Load(ctx) })
 		return both.Wait()
 	case Warm:
-		return errors.Join(w.crowd.Gather(ctx), w.warm())
+		return errors.Join(w.idlers.gather(ctx, w.plan, w.layout), w.crowd.Gather(ctx), w.warm())
 	case Play:
 		if w.tune {
 			w.untune = w.driver.Tune(len(w.crowd.Watchers))
@@ -219,7 +221,7 @@ func (w *work) perform(ctx context.Context, cue Cue) error {
 	case Disperse:
 		defer w.untune()
 		w.crowd.Disperse(ctx)
-		return ctx.Err()
+		return errors.Join(w.idlers.disperse(), ctx.Err())
 	case Resolve:
 		return w.driver.Resolve(ctx)
 	case Audit:
@@ -289,6 +291,7 @@ func (g *Generator) Poll(_ None, state *State) error {
 		defer w.mu.Unlock()
 		*state = w.state
 		state.Progress, state.Failures = w.driver.Progress(), w.driver.Failures()
+		state.Idle = w.idlers.counted()
 		return nil
 	})
 }

@@ -66,7 +66,8 @@ func (s *scene) rush(ctx context.Context, a *Arrival) error {
 	}
 	err := each(len(s.crowd), cmp.Or(s.AtOnce, len(s.crowd)), func(i int) error {
 		if s.Failover {
-			s.crowd[i].awaitEnd()
+			s.crowd[i].rest(ctx, patience)
+			s.crowd[i].hangUp()
 		}
 		came := time.Now()
 		if s.crowd[i].enter(ctx, addressOf(s.proxy), retry) == nil {

@@ -2,44 +2,29 @@ package crowd
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/examples/shop"
-	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/lab/report"
 )
 
 // buyers is the process that runs Buy.
 type buyers struct {
-	count   int
-	process *exec.Cmd
-	orders  *json.Encoder
-	answers *json.Decoder
+	*child
+	count int
 }
 
 // startBuyers returns once they are all connected.
 func startBuyers(ctx context.Context, argv []string, order buyersOrder) (*buyers, error) {
-	process := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	process.Stderr, process.SysProcAttr = os.Stderr, dev.Tether()
-	in, inErr := process.StdinPipe()
-	out, outErr := process.StdoutPipe()
-	if err := errors.Join(inErr, outErr, process.Start()); err != nil {
+	c, err := startChild(ctx, argv, order)
+	if err != nil {
 		return nil, err
 	}
-	b := &buyers{order.count(), process, json.NewEncoder(in), json.NewDecoder(out)}
-	return b, errors.Join(b.orders.Encode(order), b.answers.Decode(new([]call)))
-}
-
-func (b *buyers) dismiss() {
-	_ = b.process.Process.Kill()
-	_ = b.process.Wait()
+	return &buyers{c, order.count()}, nil
 }
 
 // Spell is a time in which the buyers bought. Their waits count from when each call was due.

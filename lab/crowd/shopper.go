@@ -10,7 +10,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/halden-market/fletch/internal/dev/issuer"
@@ -28,19 +30,21 @@ const (
 type shopper struct {
 	number int // her {sub}, which also gives her address
 	token  string
-	conn   net.Conn // nil while she has none
-	in     *bufio.Reader
+	// opening is the path that she asks for first.
+	opening string
+	conn    net.Conn // nil while she has none
+	in      *bufio.Reader
 }
 
 func newShopper(login *issuer.Key, number int) (*shopper, error) {
 	token, err := rest.SignToken(login, strconv.Itoa(number))
-	return &shopper{number: number, token: token}, err
+	return &shopper{number: number, token: token, opening: "/v1/objects/" + pricesKey}, err
 }
 
-// enter returns once she has read the prices at a proxy. After each failure she tells it, and pauses for about a second.
+// enter returns once a proxy has answered her opening. After each failure she tells it, and pauses for about a second.
 func (s *shopper) enter(ctx context.Context, proxy string, failed func(error)) error {
 	for began := time.Now(); ; {
-		err := s.readPrices(ctx, proxy)
+		err := s.open(ctx, proxy)
 		if err == nil || time.Since(began) > patience {
 			return err
 		}
@@ -51,21 +55,23 @@ func (s *shopper) enter(ctx context.Context, proxy string, failed func(error)) e
 	}
 }
 
-func (s *shopper) readPrices(ctx context.Context, proxy string) error {
+func (s *shopper) open(ctx context.Context, proxy string) error {
 	if s.conn == nil {
 		if err := s.dial(ctx, proxy); err != nil {
 			return err
 		}
 	}
-	_, err := s.do(http.MethodGet, "/v1/objects/"+pricesKey, "")
+	_, err := s.do(http.MethodGet, s.opening, "")
 	return err
 }
 
 func (s *shopper) dial(ctx context.Context, proxy string) (err error) {
-	from := net.IPv4(127, byte(1+s.number>>16), byte(s.number>>8), byte(s.number))
 	dialer := tls.Dialer{
-		NetDialer: &net.Dialer{Timeout: stepTimeout, KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: from}},
+		NetDialer: &net.Dialer{Timeout: stepTimeout, KeepAlive: -1},
 		Config:    &tls.Config{InsecureSkipVerify: true}, //nolint:gosec // the lab's own proxy; that saves the lab time, and the proxy none
+	}
+	if strings.HasPrefix(proxy, "127.") { // only then has she addresses to choose from
+		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(1+s.number>>16%254), byte(s.number>>8), byte(s.number))}
 	}
 	if s.conn, err = dialer.DialContext(ctx, "tcp", proxy); err == nil {
 		s.in = bufio.NewReader(s.conn)
@@ -108,11 +114,18 @@ func (s *shopper) do(method, path, body string) ([]byte, error) {
 	return answer, err
 }
 
-// awaitEnd returns when the proxy has closed her idle connection.
-func (s *shopper) awaitEnd() {
-	_ = s.conn.SetDeadline(time.Now().Add(patience))
-	_, _ = s.in.Peek(1)
-	s.hangUp()
+// rest leaves her connection idle for a while, unless that or the context ends first. It reports whether she still has it.
+func (s *shopper) rest(ctx context.Context, length time.Duration) (connected bool) {
+	conn, interrupted := s.conn, make(chan struct{})
+	_ = conn.SetDeadline(time.Now().Add(length))
+	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()); close(interrupted) })
+	if _, err := s.in.Peek(1); !errors.Is(err, os.ErrDeadlineExceeded) {
+		s.hangUp()
+	}
+	if !stop() {
+		<-interrupted // or it could cut her next request short
+	}
+	return s.conn != nil
 }
 
 func (s *shopper) hangUp() {

@@ -38,6 +38,8 @@ type Report struct {
 	Backup *Backup `json:"backup,omitempty"`
 	// Feed is nil unless there was one.
 	Feed *Feed `json:"feed,omitempty"`
+	// Idle is nil unless there were idle shoppers.
+	Idle *Idle `json:"idle,omitempty"`
 	// Sales is missing if the history was not checked.
 	Sales []Sale `json:"sales,omitempty"`
 	// Failures are the attempts of the whole run that had to be made again.

@@ -31,6 +31,9 @@ func (r *Report) String() string {
 	if r.Backup != nil {
 		out.WriteString(r.Backup.String())
 	}
+	if r.Idle != nil {
+		fmt.Fprintln(&out, r.Idle)
+	}
 	for _, s := range r.Sales {
 		fmt.Fprintf(&out, "the sale of event %d, by the %s shop: %d of %d seats sold and %d held; \"sold out\" said %d times; the oldest price charged was %v ms old\n",
 			s.Event, r.Run.Shop, s.Sold, s.Seats, s.Held, s.SoldOutAnswers, s.OldestPriceMs)

@@ -81,6 +81,7 @@ func (c *runner) tally() error {
 		c.warnOfLoad(i+1, &r.Phases[i])
 	}
 	c.tallyWatchers()
+	c.tallyIdle()
 	for i, f := range r.Faults {
 		r.Faults[i].StallMs = report.Stall(samples, time.Duration(float64(f.AtMs)*float64(time.Millisecond)))
 	}
@@ -102,6 +103,20 @@ func (c *runner) tallyWatchers() {
 	}
 	for _, violation := range watchers.Tally(&c.Layout.Workload, parts, c.report.Phases) {
 		c.fail(errors.New(violation))
+	}
+}
+
+func (c *runner) tallyIdle() {
+	if c.Layout.Idle == 0 {
+		return
+	}
+	idle := new(report.Idle)
+	for _, g := range c.generators {
+		idle.Add(g.state().Idle)
+	}
+	c.report.Idle = idle
+	if idle.Connected < idle.Shoppers {
+		c.warn("%d idle shoppers had no connection at the end", idle.Shoppers-idle.Connected)
 	}
 }
 

@@ -35,6 +35,8 @@ type Layout struct {
 	Finding bool
 	// Users gives each cart's shopper a token of her own, for all that the shop allows her.
 	Users bool
+	// Idle is how many more shoppers are connected to each proxy, and do nothing.
+	Idle int
 	// Allotments is nil if the shoppers of sales use the exact shop, as all others do.
 	Allotments *Allotments
 }

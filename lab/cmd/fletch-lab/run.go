@@ -18,6 +18,7 @@ import (
 	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/lab/agent"
+	"github.com/halden-market/fletch/lab/crowd"
 	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/runner"
@@ -46,6 +47,11 @@ whole history. It exits with 0 only if every promise held. See lab/README.md.`,
 		Use: "generator FOLDER", Short: "Be one of the generators of a run on this machine", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			return agent.ServeParent(command.Context(), args[0], command.OutOrStdout())
+		},
+	}, &cobra.Command{
+		Use: agent.IdlersCommand, Short: "Be the idle shoppers of one proxy", Hidden: true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return crowd.Idle(command.Context(), command.InOrStdin(), command.OutOrStdout())
 		},
 	})
 }
@@ -94,6 +100,9 @@ func closeAgent(command *cobra.Command, s *agent.Agent, failed bool) {
 	}
 }
 
+// mostIdle leaves some of 20,000 open files to the rest of a proxy's clients.
+const mostIdle = 16_000
+
 const directUsage = "send operations straight to the holders that answers have named, as a service can"
 
 // runFlags describe a run, on one machine or on many.
@@ -104,7 +113,7 @@ type runFlags struct {
 	placement        string
 	settings         atlas.Settings
 	hotFirst, direct bool
-	shoppers         int
+	shoppers, idle   int
 	jwt              string
 	shop             shopFlags
 	tls, noDelays    bool
@@ -135,6 +144,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.BoolVar(&f.hotFirst, "hot-first", false, "name the seat block first, so that it carries the receipts")
 	set.BoolVar(&f.direct, "direct", false, directUsage)
 	set.IntVar(&f.shoppers, "shoppers", 0, "have this many carts, each with a shopper who has her own JWT")
+	set.IntVar(&f.idle, "idle", 0, "keep so many more shoppers connected to each proxy, each with her own TLS connection and JWT")
 	set.StringVar(&f.jwt, "jwt", "", "the `algorithm` of shoppers' JWTs: ES256, RS256, EdDSA or none (default ES256; none with --shop plain, --direct or --hot-first)")
 	f.shop.add(set)
 	set.BoolVar(&f.tls, "tls", tls, "use TLS between shoppers and proxies too")
@@ -168,6 +178,10 @@ func (f *runFlags) configOf(command *cobra.Command, layout *workload.Layout) (co
 	key, err := f.issuerKey(layout)
 	if err != nil {
 		return config, err
+	}
+	layout.Idle = f.idle
+	if f.idle < 0 || f.idle > mostIdle || f.idle > 0 && (!f.tls || key == nil) {
+		return config, fmt.Errorf("--idle may be up to %d, and needs --tls and shoppers with JWTs", mostIdle)
 	}
 	backup, err := f.backup(layout)
 	if err != nil {
