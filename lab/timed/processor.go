@@ -33,7 +33,7 @@ func (p *processor) charge(a activity, cost time.Duration) time.Duration {
 func (p *processor) clocks() fitness.Clocks {
 	return fitness.Clocks{
 		Ran: func() time.Duration { return p.total }, Queued: func() time.Duration { return p.queued },
-		Aside: func() time.Duration { return p.aside }, Cores: len(p.member.machine.cores),
+		Load: func(ran, queued time.Duration) (_, _ time.Duration) { return ran - p.aside, queued }, Cores: len(p.member.machine.cores),
 	}
 }
 

@@ -10,7 +10,8 @@ func TestWorkOnOtherProcessorsIsNoLoad(t *testing.T) {
 	cores := func(used float64) func() time.Duration {
 		return func() time.Duration { return time.Duration(used * float64(now)) }
 	}
-	p := Processor{Clocks: Clocks{Ran: cores(2.25), Queued: cores(0), Aside: cores(2)}}
+	p := Processor{Clocks: Clocks{Ran: cores(2.25), Queued: cores(1)}}
+	p.Clocks.Load = func(ran, queued time.Duration) (_, _ time.Duration) { return ran - cores(2)(), 0 }
 	for ; now < time.Second; now += time.Millisecond {
 		p.BeginRound(now, now)
 	}

@@ -30,8 +30,9 @@ type Clocks struct {
 	Queued func() time.Duration
 	// Cores is how many processors the process may use.
 	Cores int
-	// Aside, if set, is the part of both that went to work on processors of its own, such as a crowd's handshakes. That is no load, since it delays no round.
-	Aside func() time.Duration
+	// Load, if set, takes readings of Ran and Queued, and leaves out the work that had processors of its own,
+	// such as a crowd's handshakes. That delays no round.
+	Load func(ran, queued time.Duration) (_, _ time.Duration)
 }
 
 // Processor tells why a proxy's rounds are late. Time spent running or queued is load, which
@@ -90,16 +91,16 @@ func (p *Processor) lose(lost, passed time.Duration) {
 }
 
 func (p *Processor) endWindow(now time.Duration) {
-	ran := p.ran
-	if p.Clocks.Aside != nil {
-		ran -= p.Clocks.Aside()
+	ran, queued := p.ran, p.queued
+	if p.Clocks.Load != nil {
+		ran, queued = p.Clocks.Load(ran, queued)
 	}
-	length, busy := float64(now-p.windowAt), ran+p.queued
+	length, busy := float64(now-p.windowAt), ran+queued
 	share := min(max(float64(busy-p.busyBefore)/length, 0), 1)
 	p.load = Load(100 * share)
 	// A message is the likelier to arrive in a gap, the longer that is.
 	p.delay = time.Duration(share * p.gapSquares / length)
-	p.pacer.endWindow(now-p.windowAt, ran, p.queued, p.Clocks.Cores)
+	p.pacer.endWindow(now-p.windowAt, ran, queued, p.Clocks.Cores)
 	p.windowAt = now
 	p.busyBefore = busy
 	p.gapSquares = 0

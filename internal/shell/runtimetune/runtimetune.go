@@ -49,6 +49,8 @@ const (
 	frequent = 5 * time.Second
 	// rushedRoom is how many times a busy heap's room a rushed one has.
 	rushedRoom = 4
+	// That is at most rushedGrowth times the live heap. A small one is cheaper to collect than fresh memory is to touch.
+	rushedGrowth = 3
 	// A heap is steady while less than one part in steadyGrowth of its room survives.
 	steadyGrowth = 10
 	// leastHeap is the least that the live heap is taken for, and the least room that it gets.
@@ -208,6 +210,7 @@ func (c *collector) room(p profile, live uint64) uint64 {
 	}
 	if c.rushed.Load() {
 		p = rushedProfile
+		p.ample = min(p.ample, max(rushedGrowth*live, busyProfile.ample))
 	}
 	return min(p.room(live, c.scanned.Load()), max((c.limit-min(live, c.limit))/2, leastHeap))
 }

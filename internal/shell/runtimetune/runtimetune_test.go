@@ -23,7 +23,7 @@ func TestBorrowedProcessorsAreBoundedAndReturned(t *testing.T) {
 
 func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
 	const live = 4 * leastHeap
-	c, now := &collector{limit: 1 << 30}, time.Now()
+	c, now := &collector{limit: 2 << 30}, time.Now()
 	for i, step := range []struct {
 		after time.Duration
 		want  profile
@@ -34,8 +34,11 @@ func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
 	} {
 		now = now.Add(step.after)
 		c.begin(now)
-		if got := c.room(usualProfile, live); got != step.want.ample {
-			t.Errorf("collection %d leaves room for %d bytes, want %d", i, got, step.want.ample)
+		if got, want := c.room(usualProfile, live), min(step.want.ample, busyProfile.ample); got != want {
+			t.Errorf("collection %d leaves a small heap room for %d bytes, want %d", i, got, want)
+		}
+		if got := c.room(usualProfile, rushedProfile.ample/rushedGrowth+1); (got == rushedProfile.ample) != (step.want == rushedProfile) {
+			t.Errorf("collection %d leaves a large heap room for %d bytes", i, got)
 		}
 	}
 	c.limit = 2 * live

@@ -41,6 +41,7 @@ type Account struct {
 
 	throttle *Throttle
 	later    *Throttle     // takes its place once the connection has arrived
+	arrivals *Throttle     // the first one, from then on
 	closed   chan struct{} // closed with the connection
 	caller   Caller
 	steps    int          // that are left of its turn, which ends with the next read at the latest
@@ -61,9 +62,19 @@ func (a *Account) CountFor(who Caller) {
 func (a *Account) endArrival() {
 	if a.later != nil {
 		a.Rest()
-		a.throttle, a.later, a.steps = a.later, nil, 0
+		a.throttle, a.later, a.arrivals, a.steps = a.later, nil, a.throttle, 0
 		a.work()
 	}
+}
+
+// SpendOnToken is Spend for checking a new token. A crowd that comes through a balancer brings those on
+// old connections. It is arriving all the same, and so may use the share for that, if fewer wait there.
+func (a *Account) SpendOnToken(cost time.Duration) error {
+	if cost > a.Credit && a.later == nil && a.arrivals != nil && a.caller.Group != "" && a.arrivals.waiters() < a.throttle.waiters() {
+		a.Rest()
+		a.throttle, a.later, a.steps = a.arrivals, a.throttle, 0
+	}
+	return a.Spend(cost)
 }
 
 // Rest must come before any wait, which would otherwise count as work. The next read, write or spend ends it.

@@ -38,6 +38,7 @@ var (
 type fairQueue struct {
 	turns  turnHeap
 	queues map[Caller]*queue
+	size   int    // in waiters
 	joined uint64 // counts the turns that have been queued for
 
 	// oldest is the earliest round that is open, and oldestSince when it became that.
@@ -76,6 +77,7 @@ func (f *fairQueue) add(who Caller, w *waiter) {
 		heap.Push(&f.turns, q)
 		f.queues[who] = q
 	}
+	f.size++
 	w.queue = q
 	w.place = q.waiters.PushBack(w)
 }
@@ -88,6 +90,7 @@ func (f *fairQueue) remove(w *waiter) {
 	q := w.queue
 	q.waiters.Remove(w.place)
 	w.place = nil
+	f.size--
 	if q.waiters.Len() == 0 {
 		heap.Remove(&f.turns, q.index)
 		delete(f.queues, q.caller)

@@ -1,8 +1,10 @@
 package admit
 
+import "github.com/halden-market/fletch/internal/shell/runtimetune"
+
 // Shares divides a proxy's cores among the kinds of work that are not operations.
 //
-// The first core is for operations, and Other may take half of it. Of the further cores, Writers may take
+// The first core is for operations, and Other may take half of one. Of the further cores, Writers may take
 // a third, or half a core if that is more, and Arrivals the rest. So on four cores they have one and two.
 // With a single core, all three are the same half of it.
 type Shares struct {
@@ -18,15 +20,16 @@ type Shares struct {
 const mostCores = 7
 
 func NewShares(cores int) Shares {
-	other := ofFirstCore(halfCore)
 	if cores == 1 {
-		return Shares{other, other, other}
+		all := ofFirstCore(halfCore)
+		return Shares{all, all, all}
 	}
 	further := float64(min(cores, mostCores) - 1)
 	writers := max(further/3, halfCore)
 	arrivals := ofFurtherCores(further - writers)
-	arrivals.untimed = 0.5 // garbage, and threads that wake or wait: journal/admitting-a-crowd.md
-	return Shares{Arrivals: arrivals, Writers: ofFurtherCores(writers), Other: other}
+	arrivals.quiet /= 4 // most of what a connection costs is not timed: its goroutine, its garbage and its closing
+	arrivals.borrowed = &runtimetune.CrowdArriving
+	return Shares{Arrivals: arrivals, Writers: ofFurtherCores(writers), Other: ofFurtherCores(halfCore)}
 }
 
 // Delays counts the times that work has had to wait.

@@ -18,9 +18,8 @@ const (
 	Burst = 2 * time.Millisecond
 	// mostOwed bounds what it costs others if some timed work waits, or the process is stopped meanwhile.
 	mostOwed = 100 * time.Millisecond
-	// A throttle borrows processors once it has let busyWork through within busySpan, and returns them
-	// after a second in which it used less than that rate. Each of those stops the world, so they must be rare.
-	busyWork, busySpan = 10 * time.Millisecond, 40 * time.Millisecond
+	// A throttle borrows processors once its work has taken busyCores for busySpan.
+	busyCores, busySpan = 0.25, 40 * time.Millisecond
 )
 
 // Throttle keeps some work to a share of the cores. Callers that have to wait take turns,
@@ -34,9 +33,12 @@ const (
 //
 // Invariant: whenever work waits, a release is scheduled, or the first in line needs a seat and all are taken.
 type Throttle struct {
-	share     float64 // in cores
-	mayBorrow bool    // its share is not of the first core
-	untimed   float64 // what its work causes elsewhere in the process, as a part of its cost
+	share float64 // in cores
+	// It returns its processors after a second in which it used less than quiet cores. Each change of
+	// their number stops the world, so those must be rare. With 0 it never borrows any.
+	quiet float64
+	// borrowed, if set, is true for as long as it has them.
+	borrowed *atomic.Bool
 
 	mu sync.Mutex
 	fairQueue
@@ -58,7 +60,7 @@ type seat = *time.Timer
 func ofFirstCore(part float64) *Throttle { return &Throttle{share: part, cores: part} }
 
 func ofFurtherCores(cores float64) *Throttle {
-	return &Throttle{share: cores, mayBorrow: true, cores: halfCore}
+	return &Throttle{share: cores, quiet: busyCores, cores: halfCore}
 }
 
 // Wait returns when work of a known cost may be done, or with net.ErrClosed.
@@ -81,20 +83,24 @@ func (t *Throttle) enter(who Caller, w *waiter, closed <-chan struct{}, deadline
 	t.delayed++
 	t.release()
 	t.mu.Unlock()
-	var overdue <-chan time.Time
-	if !deadline.IsZero() {
-		overdue = time.After(time.Until(deadline))
-	}
 	select {
 	case <-w.ready:
 		return w.seat, nil
 	case <-closed:
 		err = net.ErrClosed
-	case <-overdue:
+	case <-after(deadline):
 		err = os.ErrDeadlineExceeded
 	}
 	t.change(func() { t.remove(w) })
 	return w.seat, err
+}
+
+// after is never ready for the zero time.
+func after(deadline time.Time) <-chan time.Time {
+	if deadline.IsZero() {
+		return nil
+	}
+	return time.After(time.Until(deadline))
 }
 
 // extend lets work that has a seat go on with its next step, if that need not wait.
@@ -176,19 +182,16 @@ func (t *Throttle) meter(cost time.Duration, now time.Time) {
 		t.spent, t.spentSince = 0, now
 	}
 	t.spent += cost
-	if t.borrowing {
-		workAside.Add(int64(float64(cost) * (1 + t.untimed)))
-	}
-	if !t.borrowing && t.spent >= busyWork && t.mayBorrow {
+	if !t.borrowing && t.spent.Seconds() >= busyCores*busySpan.Seconds() && t.quiet > 0 {
 		t.borrowing = true
 		go t.borrow()
 	}
 }
 
-var workAside atomic.Int64
+var borrowers atomic.Int32
 
-// WorkAside is the processor time of the work that the throttles of this process have let through on borrowed processors.
-func WorkAside() time.Duration { return time.Duration(workAside.Load()) }
+// WorksAside reports whether some throttle of this process has processors of its own.
+func WorksAside() bool { return borrowers.Load() > 0 }
 
 // borrow gives out the whole share, on processors of its own, for as long as there is much work.
 func (t *Throttle) borrow() {
@@ -196,16 +199,24 @@ func (t *Throttle) borrow() {
 		runtimetune.BorrowProc()
 		defer runtimetune.ReturnProc()
 	}
-	if t.untimed > 0 {
-		runtimetune.CrowdArriving.Store(true)
-		defer runtimetune.CrowdArriving.Store(false)
+	borrowers.Add(1)
+	defer borrowers.Add(-1)
+	if t.borrowed != nil {
+		t.borrowed.Store(true)
+		defer t.borrowed.Store(false)
 	}
 	t.change(func() { t.cores = t.share })
 	for busy := true; busy; {
 		time.Sleep(time.Second)
-		t.change(func() { busy, t.spent = t.spent >= busyWork*(time.Second/busySpan), 0 })
+		t.change(func() { busy, t.spent = t.spent.Seconds() >= t.quiet, 0 })
 	}
 	t.change(func() { t.cores, t.borrowing = halfCore, false })
+}
+
+func (t *Throttle) waiters() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.size
 }
 
 // Delays counts the times that work has had to wait.

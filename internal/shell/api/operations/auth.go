@@ -97,7 +97,7 @@ func (s *Authenticator) Authenticate(x *Request, secret []byte) (now object.Mill
 	switch token := s.FindToken(hash); {
 	case token == nil && bytes.Count(secret, []byte(".")) == 2:
 		now = s.clock.Now()
-		identity, err := s.users.Verify(secret, hash, now, x.Connection.Socket.Spend, x.awaitKey)
+		identity, err := s.users.Verify(secret, hash, now, x.Connection.Socket.SpendOnToken, x.awaitKey)
 		if errors.Is(err, errNoKeyYet) {
 			return 0, problem.Unavailable.Because("%v", err)
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {

@@ -36,6 +36,7 @@ type Runner struct {
 	rates   *admit.Rates
 	tracer  *tracing.Tracer // may be nil
 
+	parsing  admit.Parsing
 	window   admit.Window
 	listings listings
 }
@@ -62,12 +63,27 @@ func (s *Runner) PlanGet(x *Request, key object.Key) {
 	x.plan = plan{key: key, traced: s.sample(x)}
 }
 
+// body returns when a request's body has come, and it is its turn to be parsed.
+func (s *Runner) body(x *Request, limit int) (body []byte, parsed func(), p *problem.Problem) {
+	if body, p = x.Envelope.Body(limit); p != nil || len(body) <= admit.SmallBody {
+		return body, func() {}, p
+	}
+	began := time.Now()
+	parsed, err := s.parsing.Begin(&x.Connection.Socket.Account, len(body))
+	if err != nil {
+		return nil, nil, problem.Overloaded.Because(admit.LargeRequests)
+	}
+	x.Timeout = x.Left(began)
+	return body, parsed, nil
+}
+
 // PlanPut plans to store the request's body under a key.
 func (s *Runner) PlanPut(x *Request, key object.Key, conditions []object.Condition) *problem.Problem {
-	body, p := x.Envelope.Body(MaxValueBody)
+	body, parsed, p := s.body(x, MaxValueBody)
 	if p != nil {
 		return p
 	}
+	defer parsed()
 	r := decode(body)
 	value := r.value()
 	if p := r.end(); p != nil {
@@ -87,10 +103,11 @@ func (s *Runner) planWrite(x *Request, key object.Key, conditions []object.Condi
 
 // PlanTxn plans the transaction in the request's body.
 func (s *Runner) PlanTxn(x *Request) *problem.Problem {
-	body, p := x.Envelope.Body(MaxTxnBody)
+	body, parsed, p := s.body(x, MaxTxnBody)
 	if p != nil {
 		return p
 	}
+	defer parsed()
 	r := decode(body)
 	op := parseTxn(&r)
 	if p := r.end(); p != nil {
@@ -150,10 +167,11 @@ func (s *Runner) planCall(x *Request, name string) *problem.Problem {
 	if !IsName(module) || function == "" || !utf8.ValidString(function) {
 		return problem.NoProcedure.Because("a procedure is named like module.function, not %.80q", name)
 	}
-	body, p := x.Envelope.Body(MaxValueBody)
+	body, parsed, p := s.body(x, MaxValueBody)
 	if p != nil {
 		return p
 	}
+	defer parsed()
 	r := decode(body)
 	op := parseCall(&r, &object.Call{Module: module, Function: function})
 	if p := r.end(); p != nil {
