@@ -167,7 +167,7 @@ func (h *harness) stall(t *testing.T, size int, credential string) *wire {
 	t.Helper()
 	free := func() int64 {
 		free, _ := h.server.uploads.Usage()
-		return free
+		return int64(free)
 	}
 	before := free()
 	opening := strings.Replace(head("PUT /v1/objects/a", fmt.Sprint("Content-Length: ", size)), adminSecret, credential, 1)

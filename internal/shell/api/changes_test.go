@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 func TestAStreamGetsChangesOnlyIfItAsksAndHasTheirBase(t *testing.T) {
@@ -149,9 +150,9 @@ func TestAStadiumsFirstWatcherMayHangUpBeforeItsStatesCome(t *testing.T) {
 
 func TestACrowdOfAccountsCannotEachMakeUpAStadium(t *testing.T) {
 	t.Parallel()
-	var rate newKeyRate
+	rates := admit.NewRates()
 	taken := 0
-	for taken < 100 && rate.take(make([]object.Key, watch.MaxKeys), nil, time.Hour) == nil {
+	for taken < 100 && payForNewKeys(rates, make([]object.Key, watch.MaxKeys), nil) == nil {
 		taken++
 	}
 	if taken != 4 {
@@ -160,9 +161,7 @@ func TestACrowdOfAccountsCannotEachMakeUpAStadium(t *testing.T) {
 	h := start(t, Config{})
 	l := h.login(admin.MaxLimit, 0)
 	h.listen(l.token("ann"), keyRange("public/", 0, watch.MaxKeys))
-	h.server.streams.mu.Lock()
-	h.server.streams.newKeys.paidAt += time.Hour
-	h.server.streams.mu.Unlock()
+	h.server.rates.Fine(newKeysPayer, time.Minute, time.Now())
 	h.expectQuota(l.token("eve"), keyRange("public/", 1000, freeNewKeys+1), "nobody else watches")
 	h.listen(l.token("bob"), keyRange("public/", freeNewKeys, watch.MaxKeys))
 }

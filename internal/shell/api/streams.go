@@ -29,7 +29,6 @@ type streams struct {
 	arrivals []*stream             // that the writer has not seen
 	seats    admit.Ledger[*stream] // from open until forget, or until it has to give way
 	quotas   watchQuotas
-	newKeys  newKeyRate
 	writing  bool
 }
 
@@ -81,7 +80,7 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 	defer ss.mu.Unlock()
 	p := ss.quotas.check(s.owner, x.Identity != nil, keys, ss.topics)
 	if p == nil && x.Identity != nil {
-		p = ss.newKeys.take(keys, ss.topics, now)
+		p = payForNewKeys(ss.server.rates, keys, ss.topics)
 	}
 	if p != nil {
 		ss.server.metrics.overWatched.Inc()
@@ -116,7 +115,7 @@ func (ss *streams) makeRoomFor(o admit.Caller) bool {
 		return false
 	}
 	victim := ss.seats.First(richer, admit.Anything)
-	ss.seats.Remove(&victim.seat)
+	victim.seat.Remove()
 	ss.server.conns.Close(&victim.conn.Connection)
 	ss.evicted.Add(1)
 	return true
@@ -126,7 +125,7 @@ func (ss *streams) makeRoomFor(o admit.Caller) bool {
 func (ss *streams) forget(s *stream) (keys []object.Key) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	ss.seats.Remove(&s.seat)
+	s.seat.Remove()
 	ss.quotas.remove(s)
 	for _, w := range s.keys {
 		keys = append(keys, w.topic.key)

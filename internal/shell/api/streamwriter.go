@@ -277,7 +277,7 @@ func (w *streamWriter) drop(s *stream) {
 	w.payForLingering(s)
 	s.ended, s.queued = true, true
 	delete(w.all, s)
-	w.memory.costs.Remove(&s.cost)
+	s.cost.Remove()
 	for _, k := range s.keys {
 		k.topic.audience.lose()
 		w.memory.measure(k.topic)

@@ -42,7 +42,7 @@ func (m *watchedMemory) charge(s *stream) {
 		bytes += k.topic.bytes / k.topic.audience.size
 	}
 	if units := max(bytes/leastWatchedBytes, 1); units != s.cost.Amount {
-		m.costs.Remove(&s.cost)
+		s.cost.Remove()
 		s.cost = m.costs.Add(s, s.owner, admit.Streaming, units)
 	}
 }

@@ -20,27 +20,20 @@ const (
 	// in a watch, the keys that nobody watches here share one rate. It is enough for the first watchers of several stadiums at once.
 	freeNewKeys               = 64
 	newKeyEvery, newKeysBurst = 2 * time.Millisecond, 4 * time.Second
+	newKeysPayer              = "new keys" // no token has such a name
 )
 
-// newKeyRate is that rate. streams.mu guards it.
-type newKeyRate struct{ paidAt time.Duration }
-
-// take charges for a user's watch, or tells why it must wait.
-func (r *newKeyRate) take(keys []object.Key, topics map[object.Key]*topic, now time.Duration) *problem.Problem {
+// payForNewKeys charges that rate for a user's watch, or tells why she must wait.
+func payForNewKeys(rates *admit.Rates, keys []object.Key, topics map[object.Key]*topic) *problem.Problem {
 	charged := -freeNewKeys
 	for _, key := range keys {
 		if topics[key] == nil {
 			charged++
 		}
 	}
-	if charged <= 0 {
-		return nil
-	}
-	paidAt := max(r.paidAt, now) + time.Duration(charged)*newKeyEvery
-	if paidAt > now+newKeysBurst {
+	if charged > 0 && rates.Add(newKeysPayer, time.Duration(charged)*newKeyEvery, newKeysBurst, time.Now()) > 0 {
 		return problem.RateLimited.Because("users have begun too many watches here of over %d keys that nobody else watches", freeNewKeys)
 	}
-	r.paidAt = paidAt
 	return nil
 }
 

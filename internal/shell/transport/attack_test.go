@@ -22,6 +22,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -136,11 +137,9 @@ func TestStalledHandshakesCannotLockThePort(t *testing.T) {
 	}
 	c.start(member, c.atlas)
 	c.reach(member, victim, 1)
-	victim.acceptor.limiter.mu.Lock()
-	if waiting := len(victim.acceptor.limiter.pending); waiting > maxHandshakes {
+	if waiting := victim.acceptor.limiter.Count(); waiting > maxHandshakes {
 		t.Errorf("%d handshakes are under way", waiting)
 	}
-	victim.acceptor.limiter.mu.Unlock()
 	for _, conn := range stalled {
 		_ = conn.SetDeadline(time.Now().Add(timeout))
 		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
@@ -159,12 +158,12 @@ func (r *remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: r.ip} }
 func (r *remote) Close() error         { r.closed = true; return nil }
 
 func TestFullLimiterEvictsTheGreediestHost(t *testing.T) {
-	var b handshakeLimiter
+	b := admit.Handshakes{Places: maxHandshakes}
 	honest, first := &remote{ip: net.IPv4(192, 0, 2, 1)}, &remote{ip: net.IPv4(192, 0, 2, 2)}
-	b.enter(honest)
-	b.enter(first)
+	b.Enter(honest)
+	b.Enter(first)
 	for range maxHandshakes - 1 {
-		b.enter(&remote{ip: first.ip})
+		b.Enter(&remote{ip: first.ip})
 	}
 	if honest.closed || !first.closed {
 		t.Errorf("evicted: the honest host %v, the greedy one %v", honest.closed, first.closed)
@@ -181,15 +180,15 @@ func TestAFloodFromManyAddressesEvictsNeitherAMemberNorANewcomer(t *testing.T) {
 		"that come again":     {address: func(i int) net.IP { return ipv4(i % 200) }},
 		"that are ever new":   {address: ipv4, onlyMembers: true},
 	} {
-		b := handshakeLimiter{limit: 64}
+		b := admit.Handshakes{Places: 64}
 		member, newcomer := &remote{ip: net.IPv4(192, 0, 2, 1)}, &remote{ip: net.IPv4(192, 0, 2, 2)}
-		b.favour(member)
+		b.Favour(member)
 		for i := range 2000 {
 			if i == 1000 {
-				b.enter(member)
-				b.enter(newcomer)
+				b.Enter(member)
+				b.Enter(newcomer)
 			}
-			b.enter(&remote{ip: c.address(i)})
+			b.Enter(&remote{ip: c.address(i)})
 		}
 		if member.closed || newcomer.closed && !c.onlyMembers {
 			t.Errorf("evicted by addresses %s: the member %v, the newcomer %v", name, member.closed, newcomer.closed)
@@ -198,12 +197,12 @@ func TestAFloodFromManyAddressesEvictsNeitherAMemberNorANewcomer(t *testing.T) {
 }
 
 func TestAFloodFromAMembersAddressEvictsNobodyElse(t *testing.T) {
-	b := handshakeLimiter{limit: 64}
+	b := admit.Handshakes{Places: 64}
 	member, newcomer := &remote{ip: net.IPv4(192, 0, 2, 1)}, &remote{ip: net.IPv4(192, 0, 2, 2)}
-	b.favour(member)
-	b.enter(newcomer)
+	b.Favour(member)
+	b.Enter(newcomer)
 	for range 1000 {
-		b.enter(&remote{ip: member.ip})
+		b.Enter(&remote{ip: member.ip})
 	}
 	if newcomer.closed {
 		t.Error("the newcomer was evicted")
@@ -217,12 +216,10 @@ func TestBothEndsOfALinkKnowAMembersAddress(t *testing.T) {
 	c.start(dialed, c.atlas)
 	c.start(dialer, c.atlas)
 	c.reach(dialer, dialed, 1)
-	for i, b := range []*handshakeLimiter{dialed.acceptor.limiter, dialer.acceptor.limiter} {
-		b.mu.Lock()
-		if !b.members.Has(netip.MustParsePrefix("127.0.0.1/32")) {
+	for i, b := range []*admit.Handshakes{dialed.acceptor.limiter, dialer.acceptor.limiter} {
+		if !b.Favours(netip.MustParsePrefix("127.0.0.1/32")) {
 			t.Errorf("proxy %d does not", i+1)
 		}
-		b.mu.Unlock()
 	}
 }
 
@@ -245,16 +242,16 @@ func TestAStrangersLargeCertificateIsNotKept(t *testing.T) {
 }
 
 func TestAFloodFromEverNewAddressesDoesNotSingleOutAJoinerThatTriesAgain(t *testing.T) {
-	b, ip := handshakeLimiter{limit: 64}, net.IPv4(192, 0, 2, 1)
+	b, ip := admit.Handshakes{Places: 64}, net.IPv4(192, 0, 2, 1)
 	flood := func(from, to int) {
 		for i := from; i < to; i++ {
-			b.enter(&remote{ip: net.IPv4(10, 0, 0, byte(i))})
+			b.Enter(&remote{ip: net.IPv4(10, 0, 0, byte(i))})
 		}
 	}
 	flood(0, 100)
-	b.enter(&remote{ip: ip})()
+	b.Enter(&remote{ip: ip})()
 	again := &remote{ip: ip}
-	b.enter(again)
+	b.Enter(again)
 	if flood(100, 160); again.closed {
 		t.Error("it was evicted before its turn")
 	}
@@ -262,17 +259,17 @@ func TestAFloodFromEverNewAddressesDoesNotSingleOutAJoinerThatTriesAgain(t *test
 
 func TestAFloodFromAMembersNetworkDoesNotEvictIt(t *testing.T) {
 	for _, known := range []bool{true, false} {
-		b, member := handshakeLimiter{limit: 64}, &remote{ip: net.ParseIP("2001:db8::1")}
+		b, member := admit.Handshakes{Places: 64}, &remote{ip: net.ParseIP("2001:db8::1")}
 		if known {
-			b.favour(member)
+			b.Favour(member)
 		}
-		b.enter(member)
+		b.Enter(member)
 		for i := range 1000 {
 			stranger := net.ParseIP("2001:db8::100")
 			if known { // and so safe from many addresses too
 				stranger[15] = byte(i)
 			}
-			b.enter(&remote{ip: stranger})
+			b.Enter(&remote{ip: stranger})
 		}
 		if member.closed {
 			t.Errorf("the member was evicted; its address was known: %v", known)
@@ -284,12 +281,12 @@ func TestAFloodFromAMembersNetworkDoesNotEvictIt(t *testing.T) {
 func TestAFloodFromEverNewAddressesEvictsNoJoinerUntilEveryPlaceHasALaterOne(t *testing.T) {
 	const places = 64
 	for before := range 2 * places {
-		b, joiner := handshakeLimiter{limit: places}, &remote{ip: net.IPv4(192, 0, 2, 1)}
+		b, joiner := admit.Handshakes{Places: places}, &remote{ip: net.IPv4(192, 0, 2, 1)}
 		for i := range before + places - 1 {
 			if i == before {
-				b.enter(joiner)
+				b.Enter(joiner)
 			}
-			b.enter(&remote{ip: net.IPv4(10, 0, 0, byte(i))})
+			b.Enter(&remote{ip: net.IPv4(10, 0, 0, byte(i))})
 		}
 		if joiner.closed {
 			t.Fatalf("a joiner that came after %d others was evicted", before)

@@ -4,13 +4,19 @@
 // of it gives way. It only delays, refuses or closes, and never changes an answer. It knows sockets, TLS and
 // callers, and no protocol above them: it is told what a request costs, and when one begins and ends.
 //
+// Time is shared in three ways:
+//
 //	Door      the time for operations, by priority
-//	Throttle  the time for all other work, which each Socket pays for
+//	Throttle  the time for all other work, in turns. Each Socket pays one, and so does Parsing
 //	Rates     each caller's own limit
-//	Registry  open connections, by a Ledger of who has how many
-//	Uploads   the memory of large bodies
-//	Answers   the memory of large answers
-//	Window    large operations on their way to holders
+//
+// And so is space:
+//
+//	Ledger  who has how many, and so who gives way: connections in the Registry, the peers' Handshakes, and streams
+//	room    the memory of large bodies, as Uploads and as Answers
+//	Slots   a few at a time for each token
+//
+// The Lobby paces handshakes, and the Window large operations on their way to holders.
 //
 // A Connection has one request under way at a time. Package core/admission has the lines that the door shares with the core.
 package admit

@@ -13,7 +13,7 @@ func TestUnreadAnswersMakeWayOnceTheyHaveHadTheirTime(t *testing.T) {
 		ours, theirs := net.Pipe()
 		return &Connection{Socket: Socket{Conn: ours}}, theirs
 	}
-	a, now := &Answers{free: 100}, time.Now()
+	a, now := NewAnswers(100), time.Now()
 	slow, client := open()
 	second, _ := open()
 	third, _ := open()
@@ -36,7 +36,7 @@ func TestUnreadAnswersMakeWayOnceTheyHaveHadTheirTime(t *testing.T) {
 }
 
 func TestUsersAndStrangersLeaveRoomForOthersAnswers(t *testing.T) {
-	a, now := &Answers{free: 8000}, time.Now()
+	a, now := NewAnswers(8000), time.Now()
 	for _, c := range []struct {
 		to   Audience
 		most int
@@ -46,7 +46,7 @@ func TestUsersAndStrangersLeaveRoomForOthersAnswers(t *testing.T) {
 			taken += 10
 		}
 		if taken > c.most || taken < c.most-50 {
-			t.Errorf("audience %d got %d bytes, and should get nearly %d", c.to, taken, c.most)
+			t.Errorf("audience %v got %d bytes, and should get nearly %d", c.to, taken, c.most)
 		}
 	}
 }

@@ -19,12 +19,10 @@ type Connection struct {
 	// Dismissed is set if its latest token has been revoked. It then ends once it has no request under way.
 	Dismissed atomic.Bool
 
-	state atomic.Int32
-	visit *visit // nil unless it is in the lobby
-	place place
-	// answering is set while it may have a share of the room for answers.
-	answering bool
-	unsent    unsent
+	state  atomic.Int32
+	visit  *visit // nil unless it is in the lobby
+	place  place
+	answer *Transfer // nil unless it may have some of the room for answers
 }
 
 // The states of a connection. Only a waiting one may be closed without cutting off a

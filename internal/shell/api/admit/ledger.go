@@ -38,15 +38,15 @@ type Entry struct {
 // Add counts a thing for its owner, with an amount above 0.
 func (l *Ledger[T]) Add(thing T, o Caller, c Class, amount int) Entry {
 	s := l.All.part(Caller{Group: o.Group}).part(o)
-	l.change(s, amount)
+	s.change(amount)
 	return Entry{s, c, amount, s.entries[c].PushBack(thing)}
 }
 
 // Remove does nothing to an entry that is out already.
-func (l *Ledger[T]) Remove(e *Entry) {
+func (e *Entry) Remove() {
 	if e.share != nil {
 		e.share.entries[e.class].Remove(e.element)
-		l.change(e.share, -e.Amount)
+		e.share.change(-e.Amount)
 		*e = Entry{}
 	}
 }
@@ -79,11 +79,11 @@ func (s *Share) part(name Caller) *Share {
 	return part
 }
 
-func (l *Ledger[T]) change(s *Share, by int) {
-	l.All.amount += by
-	for ; s != &l.All; s = s.whole {
+func (s *Share) change(by int) {
+	for ; s.whole != nil; s = s.whole {
 		s.add(by)
 	}
+	s.amount += by
 }
 
 // add changes a share's amount, and its place among the parts of its whole.

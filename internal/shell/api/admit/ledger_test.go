@@ -20,7 +20,7 @@ func TestALedgerNamesTheRichestOwnerOfTheRichestGroup(t *testing.T) {
 			entries = append(entries, l.Add(o, o, Class(random.IntN(int(classes))), 1+random.IntN(3)))
 		} else {
 			i, last := random.IntN(len(entries)), len(entries)-1
-			l.Remove(&entries[i])
+			entries[i].Remove()
 			entries[i], owners[i] = entries[last], owners[last]
 			entries, owners = entries[:last], owners[:last]
 		}

@@ -1,10 +1,6 @@
 package admit
 
-import (
-	"os"
-	"sync"
-	"time"
-)
+import "time"
 
 // longestParse is the most that one body is charged for, since the process may have been stopped meanwhile.
 const longestParse = time.Second
@@ -15,19 +11,13 @@ const longestParse = time.Second
 // Charging the throttle the rest at once would keep all its callers waiting. So a token parses one large body at a time, and
 // the next only once the rest has been paid, in turns as short as anybody's. The zero value is ready.
 type Parsing struct {
-	slots sync.Map // a chan struct{} for each service token, which is full from a body's beginning until it is paid for
+	slots Slots // each is taken from a body's beginning until it is paid for
 }
 
-// Begin returns when a body that a connection has read may be parsed. Unless it fails, end must follow the parsing.
-func (p *Parsing) Begin(a *Account, bytes int) (end func(), err error) {
+// Begin returns when a body that a connection has read may be parsed. Unless its deadline came first, end must follow.
+func (p *Parsing) Begin(a *Account, bytes int) (end func(), begun bool) {
 	throttle, who := a.throttle, a.caller
-	found, _ := p.slots.LoadOrStore(who, make(chan struct{}, 1))
-	slot := found.(chan struct{})
-	select {
-	case slot <- struct{}{}:
-	case <-after(a.Deadline):
-		return nil, os.ErrDeadlineExceeded
-	}
+	release, taken := p.slots.Take(who.Name, 1, a.Deadline)
 	began := time.Now()
 	return func() {
 		owed := min(time.Since(began), longestParse) - time.Duration(bytes)*byteInCost
@@ -35,7 +25,7 @@ func (p *Parsing) Begin(a *Account, bytes int) (end func(), err error) {
 			for ; owed > 0; owed -= Burst / 2 {
 				_ = throttle.Wait(who, min(owed, Burst/2), nil)
 			}
-			<-slot
+			release()
 		}()
-	}, nil
+	}, taken
 }

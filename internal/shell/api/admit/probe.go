@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
@@ -71,10 +72,10 @@ func (r *Registry) IsBusy(user string) bool {
 }
 
 // Usage is the room that is left, and the number of bodies that are still arriving.
-func (u *Uploads) Usage() (free int64, arriving int) {
+func (u *Uploads) Usage() (free, arriving int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.free, u.arriving.Len()
+	return u.free, u.moving.Len()
 }
 
 // Room is how many bytes are free.
@@ -82,4 +83,18 @@ func (a *Answers) Room() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.free
+}
+
+// Count is how many are under way.
+func (b *Handshakes) Count() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.size()
+}
+
+// Favours reports whether an address is taken for a member's.
+func (b *Handshakes) Favours(address netip.Prefix) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.members.Has(address)
 }

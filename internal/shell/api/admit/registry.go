@@ -114,7 +114,7 @@ func (r *Registry) enter(c *Connection, o Caller, as Class) {
 func (r *Registry) leave(c *Connection) {
 	r.queues[c.place.class].Remove(c.place.queued)
 	c.place.queued = nil
-	r.ledgerOf(c.place.class).Remove(&c.place.Entry)
+	c.place.Remove()
 }
 
 // Claim counts a connection for the caller of its request. If she may have only so many, it closes her

@@ -74,7 +74,7 @@ func TestWaitingForTheThrottleDoesNotMakeAnUploadSlow(t *testing.T) {
 		near, _ := net.Pipe()
 		th := chokedFor(time.Minute)
 		c := &Connection{Socket: Socket{Conn: near, Account: Account{throttle: th}}}
-		u := &Uploads{free: 100, slow: time.Second, held: map[string]int64{}}
+		u := NewUploads(100, time.Second)
 		u.Grow(u.Begin("a", "", c), 50)
 		must(t, c.Socket.Spend(SyscallCost))
 		later := u.Begin("a", "", &Connection{})

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/node"
@@ -17,13 +16,12 @@ func (s *Runner) List(x *Request, query node.Query) (node.Page, *problem.Problem
 	if !x.Covers(query.Prefix) {
 		return node.Page{}, problem.Forbidden.Because("the token may list only within %q", x.Token.Prefixes)
 	}
-	began, slots := time.Now(), s.listings.of(x.Token.Name)
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-	case <-time.After(x.Timeout / 2):
+	began := time.Now()
+	release, taken := s.listings.Take(x.Token.Name, PagesAtOnce, began.Add(x.Timeout/2))
+	if !taken {
 		return node.Page{}, problem.Overloaded.Because("a token gets %d pages at a time from a proxy, and too many are waiting", PagesAtOnce)
 	}
+	defer release()
 	page := s.backend.List(query, x.Left(began))
 	return page, problem.FromRequest(page.Status, "", page.RetryAtOnce)
 }
@@ -59,18 +57,3 @@ func AppendPage(b []byte, page *node.Page, withValues bool) []byte {
 // PagesAtOnce is how many pages one token may have under way. Each is up to a thousand
 // reads, which would otherwise fill the queues that other clients' operations need.
 const PagesAtOnce = 2
-
-// listings has a semaphore for each token that has listed.
-type listings struct {
-	mu    sync.Mutex
-	slots map[string]chan struct{}
-}
-
-func (l *listings) of(token string) chan struct{} {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.slots[token] == nil {
-		l.slots[token] = make(chan struct{}, PagesAtOnce)
-	}
-	return l.slots[token]
-}

@@ -38,13 +38,13 @@ type Runner struct {
 
 	parsing  admit.Parsing
 	window   admit.Window
-	listings listings
+	listings admit.Slots
 }
 
 // NewRunner takes nil for no tracer.
 func NewRunner(backend Backend, c *Clock, r *admit.Rates, tracer *tracing.Tracer) *Runner {
 	starter, _ := backend.(Starter)
-	return &Runner{backend: backend, starter: starter, clock: c, rates: r, tracer: tracer, window: admit.NewWindow(), listings: listings{slots: map[string]chan struct{}{}}}
+	return &Runner{backend: backend, starter: starter, clock: c, rates: r, tracer: tracer, window: admit.NewWindow()}
 }
 
 // plan is what a request asks of the core: its Op if it has one, and otherwise a read of key.
@@ -69,8 +69,8 @@ func (s *Runner) body(x *Request, limit int) (body []byte, parsed func(), p *pro
 		return body, func() {}, p
 	}
 	began := time.Now()
-	parsed, err := s.parsing.Begin(&x.Connection.Socket.Account, len(body))
-	if err != nil {
+	parsed, begun := s.parsing.Begin(&x.Connection.Socket.Account, len(body))
+	if !begun {
 		return nil, nil, problem.Overloaded.Because(admit.LargeRequests)
 	}
 	x.Timeout = x.Left(began)
