@@ -48,7 +48,7 @@ func readToken(token string, pay func(time.Duration) error) (*signed, error) {
 			return nil, errMalformed
 		}
 	}
-	if err := pay(parseCost + itemCost*time.Duration(countValues(decoded[0])+countValues(decoded[1]))); err != nil {
+	if err := pay(parseCost + itemCost*time.Duration(CountValues(decoded[0])+CountValues(decoded[1]))); err != nil {
 		return nil, err
 	}
 	s := &signed{payload: decoded[1], signature: decoded[2], covered: token[:len(parts[0])+1+len(parts[1])]}
@@ -65,7 +65,7 @@ func readToken(token string, pay func(time.Duration) error) (*signed, error) {
 	return s, nil
 }
 
-func countValues(text []byte) (n int) {
+func CountValues(text []byte) (n int) {
 	for _, mark := range []string{",", "[", "{"} {
 		n += bytes.Count(text, []byte(mark))
 	}

@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"bytes"
+	"fmt"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -17,11 +19,12 @@ func TestATokenPaysForSlowBodiesWithoutKeepingOthersWaiting(t *testing.T) {
 			parsed atomic.Int64
 			all    sync.WaitGroup
 		)
+		body := make([]byte, 2*SmallBody)
 		th, end := ofFirstCore(halfCore), time.Now().Add(lasts)
 		for range 32 {
 			all.Go(func() {
 				a := &Account{throttle: th, caller: Caller{Name: "greedy"}, Deadline: end}
-				for done, begun := p.Begin(a, SmallBody); begun && time.Now().Before(end); done, begun = p.Begin(a, SmallBody) {
+				for done, begun := p.Begin(a, body); begun && time.Now().Before(end); done, begun = p.Begin(a, body) {
 					time.Sleep(takes)
 					parsed.Add(int64(takes))
 					done()
@@ -31,7 +34,7 @@ func TestATokenPaysForSlowBodiesWithoutKeepingOthersWaiting(t *testing.T) {
 		for other := (&Account{throttle: th, caller: Caller{Name: "other"}}); time.Now().Before(end); time.Sleep(takes + time.Millisecond) {
 			began := time.Now()
 			must(t, other.Spend(SyscallCost))
-			done, _ := p.Begin(other, SmallBody)
+			done, _ := p.Begin(other, body)
 			done()
 			if wait := time.Since(began); wait > 3*Burst {
 				t.Errorf("another token waited %v", wait)
@@ -64,4 +67,28 @@ func TestNewTokensOnOldConnectionsUseTheShareWhereFewerWait(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		})
 	}
+}
+
+func TestACrowdsIntricateArgsWaitForEachOtherAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd, values = 100, 1000
+		var all sync.WaitGroup
+		th, began := ofFirstCore(halfCore), time.Now()
+		user := func(name any) *Account {
+			return &Account{throttle: th, caller: Caller{Group: anyUser, Name: fmt.Sprint(name)}}
+		}
+		for i := range crowd {
+			all.Go(func() { new(Parsing).Begin(user(i), bytes.Repeat([]byte("0,"), FreeValues+values)) })
+		}
+		synctest.Wait()
+		new(Parsing).Begin(user("honest"), make([]byte, SmallBody))
+		must(t, user("honest").Spend(RequestCost))
+		if wait := time.Since(began); wait > 2*Burst {
+			t.Errorf("an honest user waited %v", wait)
+		}
+		all.Wait()
+		if took := time.Since(began); took < crowd*values*valueCost {
+			t.Errorf("the crowd was through in %v", took)
+		}
+	})
 }

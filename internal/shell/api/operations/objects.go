@@ -65,11 +65,11 @@ func (s *Runner) PlanGet(x *Request, key object.Key) {
 
 // body returns when a request's body has come, and it is its turn to be parsed.
 func (s *Runner) body(x *Request, limit int) (body []byte, parsed func(), p *problem.Problem) {
-	if body, p = x.Envelope.Body(limit); p != nil || len(body) <= admit.SmallBody {
+	if body, p = x.Envelope.Body(limit); p != nil || len(body) <= admit.FreeValues {
 		return body, func() {}, p
 	}
 	began := time.Now()
-	parsed, begun := s.parsing.Begin(&x.Connection.Socket.Account, len(body))
+	parsed, begun := s.parsing.Begin(&x.Connection.Socket.Account, body)
 	if !begun {
 		return nil, nil, problem.Overloaded.Because(admit.LargeRequests)
 	}
