@@ -94,13 +94,13 @@ func TestOnlyLongWaitersInheritPriority(t *testing.T) {
 }
 
 func TestAQueueIsDroppedOnlyOnceNobodyNeedsIt(t *testing.T) {
-	qs, e := newTestQueues()
-	qs.Open("here").KeepUntil = e.Now + time.Second
+	qs, _ := newTestQueues()
+	waiter := qs.add(request(20, "here"))
 	qs.add(request(10, "a"))
 	if qs.DropIfIdle("here") || qs.DropIfIdle("a") {
 		t.Fatal("a queue that is needed was dropped")
 	}
-	qs.release([]object.Key{"here"})
+	qs.Dismiss(waiter)
 	if !qs.DropIfIdle("here") || qs.Get("here") != nil {
 		t.Error("the queue outlived the operation that it was kept for")
 	}

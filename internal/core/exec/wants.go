@@ -70,7 +70,6 @@ func (s *wants) pursue(key object.Key) {
 	if q == nil {
 		return
 	}
-	q.KeepUntil = 0
 	unmet := q.Wants
 	q.Wants = nil
 	for _, want := range unmet {
