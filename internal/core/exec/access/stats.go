@@ -52,6 +52,8 @@ const (
 // Stats records the use of the objects on one shelf.
 type Stats struct {
 	Scale env.Scale
+	// Swamped is set while the shelf has no time to record every use.
+	Swamped bool
 
 	region atlas.RegionID
 	uses   map[object.Key]*Use
@@ -123,23 +125,23 @@ func NewStats(region atlas.RegionID) *Stats {
 	return &Stats{region: region, uses: map[object.Key]*Use{}, wanted: map[object.Key]meter{}}
 }
 
-// count enters a use in an object's rates, and reports whether it counted for more than its load.
-func (s *Stats) count(key object.Key, user object.Caller, now time.Duration) (u *Use, counted bool) {
+// count enters a use in an object's rates, and returns how many it counted for beyond its load.
+func (s *Stats) count(key object.Key, user object.Caller, now time.Duration) (u *Use, weight float32) {
 	u = s.uses[key]
 	if u == nil {
 		u = &Use{Key: key, demandAt: now}
 		s.uses[key] = u
 	}
 	u.load.count(1, now)
-	if !s.came.add(key, user, now) {
-		return u, false
+	if weight = s.weight(u, user); weight == 0 || !s.came.add(key, user, now) {
+		return u, 0
 	}
-	u.rate.count(1, now)
+	u.rate.count(weight, now)
 	if u.rate.rate >= Busy && !u.listedBusy {
 		u.listedBusy = true
 		s.busy = append(s.busy, u)
 	}
-	return u, true
+	return u, weight
 }
 
 func (u *Use) addDemand(from atlas.RegionID, weight float32, now time.Duration) {
@@ -162,9 +164,9 @@ func (u *Use) addDemand(from atlas.RegionID, weight float32, now time.Duration) 
 // User is 0 for a service token, here and below.
 func (s *Stats) Read(key object.Key, from atlas.RegionID, user object.Caller, now time.Duration) {
 	s.work.count(readWork, now)
-	u, counted := s.count(key, user, now)
-	if counted {
-		u.addDemand(from, readWeight, now)
+	u, weight := s.count(key, user, now)
+	if weight > 0 {
+		u.addDemand(from, weight*readWeight, now)
 	}
 	if from == s.region && u.Region != s.region {
 		u.RegionStreak = 0
@@ -174,11 +176,11 @@ func (s *Stats) Read(key object.Key, from atlas.RegionID, user object.Caller, no
 // Call records that an operation has come for an object, and reports whether it counted. Counting
 // only those that run would make an object look idle just when it is fought over.
 func (s *Stats) Call(key object.Key, from atlas.RegionID, user object.Caller, now time.Duration) bool {
-	u, counted := s.count(key, user, now)
+	u, weight := s.count(key, user, now)
 	if user == 0 {
 		u.addDemand(from, 1, now)
 	}
-	return counted
+	return weight > 0
 }
 
 // Ran records that an operation has run. Call has already counted its coming.
@@ -194,12 +196,16 @@ func (s *Stats) Ran(op *object.Operation, succeeded bool, origin object.ProxyID,
 	}
 	uses := make([]*Use, 0, object.MaxKeys)
 	for _, key := range keys {
-		if s.uses[key] == nil { // a light object's record does not travel with it
-			s.Call(key, from, user, now)
-		}
 		u := s.uses[key]
+		if u == nil && !s.Swamped { // a light object's record does not travel with it
+			s.Call(key, from, user, now)
+			u = s.uses[key]
+		}
+		if u == nil || s.weight(u, user) == 0 {
+			continue
+		}
 		if user != 0 && s.served.add(key, user, now) {
-			u.addDemand(from, 1, now)
+			u.addDemand(from, s.weight(u, user), now)
 		}
 		u.streak(origin, from, len(keys) == 1)
 		if from != s.region && !u.listedCandidate && u.Total() >= Evidence && u.Share(s.region) < 0.5 {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// worthwhile is the share of their cost that objects must get below by moving.
-	worthwhile = 0.8
+	worthwhile, worthwhileInRush = 0.8, 0.7
 	// confidence is how many standard errors a gain must exceed. Split demand therefore moves nothing.
 	confidence = 2
 )

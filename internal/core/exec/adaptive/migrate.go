@@ -51,7 +51,7 @@ func Migrations(stats *access.Stats, candidates []*access.Use, view *atlas.View,
 			for _, f := range p.families {
 				held[f] = false
 			}
-			if !latelyHeld(p.families, now) {
+			if !latelyHeld(p.families, now) && p.worthTheStall(stats, now) {
 				migrations = append(migrations, Migration{keysOf(p.families), p.to})
 			}
 		}
@@ -75,6 +75,14 @@ func latelyHeld(families []*family, now time.Duration) bool {
 type departure struct {
 	families []*family
 	to       atlas.RegionID
+}
+
+// worthTheStall is false of a small gain for the objects that swamp a shelf. All the visits under way must follow them,
+// and their next holder has as little time for that backlog as this one. Such a move would also come at any moment
+// of a sale, whenever chance made the gain seem just large enough.
+func (d departure) worthTheStall(stats *access.Stats, now time.Duration) bool {
+	demand := demandOf(d.families)
+	return !stats.Swamped || demand.rate < float64(stats.Load(now))/2 || demand.cost(d.to) < worthwhileInRush*demand.cost(stats.Region())
 }
 
 // leavers tries the smallest parts of a group first: the families that wish for the same region, then
