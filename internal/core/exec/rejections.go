@@ -158,12 +158,11 @@ func (x *rejections) guess(r *wire.OpRequest, question *wire.SharedRead) (doomed
 func (x *rejections) try(r *wire.OpRequest, far []object.Value, wall object.Millis) (effects object.Effects, rejected bool) {
 	defer x.scheduler.Worked(r.Op.Caller)
 	call, subject := timeshare.Call{Op: r.Op, Module: x.Node.Module(r.Op.Call.Module, r.Module)}, x.subject(r.Op)
-	var guard followup.Guard
 	if r.Op.RunsFollowUp() {
 		if subject == nil || wall < subject.Due() || followup.Delayed(x.Env, x.guard, subject) {
 			return effects, false
 		}
-		call.Op, guard = subject.Operation(), x.guard
+		call.Op, call.Guard = subject.Operation(), followup.Guarding(x.Env, x.guard, subject)
 	}
 	var known bool
 	if call.Context, known = x.contextOf(r, subject, wall); !known || call.Module == nil {
@@ -177,7 +176,7 @@ func (x *rejections) try(r *wire.OpRequest, far []object.Value, wall object.Mill
 			values[i], far = far[0], far[1:]
 		}
 	}
-	effects, finished := followup.Guarded(x.Env, guard, subject, func() (object.Effects, bool) { return x.scheduler.Try(call, values) })
+	effects, finished := x.scheduler.Try(call, values)
 	if !finished || effects.Lacking || !slices.Equal(effects.Outcome.Found, r.Op.FoundKeys()) {
 		return effects, false
 	}

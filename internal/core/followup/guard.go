@@ -11,6 +11,7 @@ type Guard interface {
 	// Delays reports whether a follow-up must wait, since this proxy has died in its runs for no known reason.
 	Delays(id object.OpID, chance uint64) bool
 	// Enter comes before a run. It refuses a follow-up that has killed this proxy too often. Otherwise Leave follows the run.
+	// The core and its helper both call it, and it lets one run in at a time.
 	Enter(id object.OpID, chance uint64) (allowed bool)
 	Leave()
 }
@@ -32,16 +33,19 @@ func Delayed(e *env.Env, guard Guard, f *object.FollowUp) bool {
 	return guard != nil && f.Call != nil && guard.Delays(f.ID, chance(e, f))
 }
 
-// Guarded runs a follow-up's call, unless the guard refuses it. It then has an error like
-// any other, and so stays as failed. The guard may be nil.
-func Guarded(e *env.Env, guard Guard, f *object.FollowUp, run func() (object.Effects, bool)) (effects object.Effects, finished bool) {
+// Guarding returns a function, for any goroutine, that runs a follow-up's call unless the guard refuses it. The call
+// then has an error like any other, and so stays as failed. The guard may be nil.
+func Guarding(e *env.Env, guard Guard, f *object.FollowUp) func(run func() (object.Effects, bool)) (effects object.Effects, finished bool) {
 	if guard == nil {
-		return run()
+		return func(run func() (object.Effects, bool)) (object.Effects, bool) { return run() }
 	}
-	if !guard.Enter(f.ID, chance(e, f)) {
-		return object.Effects{Outcome: object.Outcome{Status: object.Rejected, Error: true, Detail: Deadly}, Fault: Deadly}, true
+	chance := chance(e, f)
+	return func(run func() (object.Effects, bool)) (object.Effects, bool) {
+		if !guard.Enter(f.ID, chance) {
+			return object.Effects{Outcome: object.Outcome{Status: object.Rejected, Error: true, Detail: Deadly}, Fault: Deadly}, true
+		}
+		effects, finished := run()
+		guard.Leave() // not deferred, since a panic is a death
+		return effects, finished
 	}
-	effects, finished = run()
-	guard.Leave() // not deferred, since a panic is a death
-	return effects, finished
 }

@@ -26,7 +26,7 @@ func TestACallRunsOnlyWithinItsGuard(t *testing.T) {
 	e := &env.Env{View: atlas.NewView(&atlas.Atlas{})}
 	for _, g := range []*gate{{open: true}, {open: false}} {
 		ran := false
-		effects, finished := followup.Guarded(e, g, &object.FollowUp{Call: &object.Call{}}, func() (object.Effects, bool) {
+		effects, finished := followup.Guarding(e, g, &object.FollowUp{Call: &object.Call{}})(func() (object.Effects, bool) {
 			ran = true
 			if !g.entered {
 				t.Error("it runs unguarded")

@@ -28,8 +28,9 @@ type lookahead struct {
 	speculation *timeshare.Speculation
 	replicas    *replicaSet
 
-	line  []arrival
-	plans int // made of this line
+	line    []arrival
+	plans   int // made of this line
+	untimed untimed
 
 	offloads bool // a shelf is swamped
 	// aheadSince is since when the head of the line has waited for the helper, or 0.
@@ -92,7 +93,7 @@ func (l *lookahead) clear() {
 // end lets the operations run that have waited on their shelves. They would otherwise spoil the next plan.
 func (l *lookahead) end() {
 	l.clear()
-	l.replicas.flush()
+	l.replicas.runWaiters()
 }
 
 func (l *lookahead) begin(line []arrival) {

@@ -100,7 +100,7 @@ func (p *Plan) Add(c Call, held func(object.Key) *object.Object) bool {
 		}
 		slots[i] = slot
 	}
-	p.ops = append(p.ops, c.Op)
+	p.ops = append(p.ops, c.name())
 	p.guesses = append(p.guesses, guess{call: c, slots: slots})
 	return true
 }
@@ -116,7 +116,7 @@ func (p *Plan) step(clock procedure.Clock) bool {
 	for i, slot := range g.slots {
 		g.found[i] = p.values[slot]
 	}
-	g.effects, g.cost = g.call.Module.RunOn(p, g.call.Context, g.call.Op, g.found, clock, CheapTime)
+	g.effects, g.cost = g.call.run(p, g.found, clock, CheapTime)
 	if g.cost.Exhausted || g.cost.Time > CheapTime {
 		return false
 	}
@@ -192,7 +192,7 @@ func (s *Speculation) take(c Call, values []object.Value) *guess {
 	if s.plan == nil {
 		return nil
 	}
-	skipped := slices.Index(s.plan.ops[s.turn:], c.Op)
+	skipped := slices.Index(s.plan.ops[s.turn:], c.name())
 	if skipped < 0 {
 		return nil
 	}

@@ -47,11 +47,13 @@ func noteOf(id object.OpID, chance uint64) (n note) {
 	return n
 }
 
-// Guard implements followup.Guard. Enter and Leave are for one goroutine.
+// Guard implements followup.Guard.
 type Guard struct {
 	opened              time.Time
 	blamed, unexplained map[note]int // deaths
 	closed              chan struct{}
+
+	turn sync.Mutex // held from Enter to Leave, since the file has room for one run
 
 	mu   sync.Mutex
 	file []byte
@@ -128,6 +130,7 @@ func (g *Guard) Enter(id object.OpID, chance uint64) (allowed bool) {
 	if g.blamed[n] >= mostDeaths {
 		return false
 	}
+	g.turn.Lock()
 	g.access(func() {
 		g.run++
 		copy(g.file, n[:])
@@ -137,6 +140,7 @@ func (g *Guard) Enter(id object.OpID, chance uint64) (allowed bool) {
 
 // Leave implements followup.Guard.
 func (g *Guard) Leave() {
+	defer g.turn.Unlock()
 	g.access(func() {
 		g.run++
 		copy(g.file, make([]byte, recordBytes))

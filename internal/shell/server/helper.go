@@ -77,8 +77,10 @@ func (h *helper) Behind(steps int) bool {
 
 // work may end just as a task comes. The core then runs that one itself.
 func (h *helper) work() {
-	runtimetune.BorrowProc()
-	defer runtimetune.ReturnProc()
+	for range 2 { // the second keeps the core from waiting behind the sockets, which are busy too
+		runtimetune.BorrowProc()
+		defer runtimetune.ReturnProc()
+	}
 	defer h.awake.Store(false)
 	for {
 		select {
