@@ -111,7 +111,7 @@ func (l *lookahead) mend() {
 }
 
 func (l *lookahead) plan() {
-	plan := timeshare.NewPlan(len(l.line))
+	plan := l.speculation.NewPlan(len(l.line))
 	for _, a := range l.line {
 		r, isOp := a.message.(*wire.OpRequest)
 		for _, s := range l.replicas.shelves {

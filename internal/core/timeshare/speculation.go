@@ -40,6 +40,7 @@ type Speculation struct {
 
 	helper Helper // may be nil
 	plan   *Plan  // nil if there is none, or after a miss
+	spent  *Plan  // an earlier one, all of whose guesses the helper has finished with
 	turn   int    // the plan's first guess whose turn has not come
 }
 
@@ -76,6 +77,17 @@ func NewPlan(calls int) *Plan {
 		ops: make([]*object.Operation, 0, calls), guesses: make([]guess, 0, calls),
 		slots: make(map[object.Key]int, calls), values: make([]object.Value, 0, calls),
 	}
+}
+
+// NewPlan is like the function, but uses the memory of the last plan again if it can.
+func (s *Speculation) NewPlan(calls int) *Plan {
+	old := s.spent
+	s.spent = nil
+	if old == nil {
+		return NewPlan(calls)
+	}
+	clear(old.slots)
+	return &Plan{ops: old.ops[:0], guesses: old.guesses[:0], slots: old.slots, values: old.values[:0]}
 }
 
 // Expect says that an object will have arrived before the calls that are added from now on.
@@ -202,6 +214,9 @@ func (s *Speculation) take(c Call, values []object.Value) *guess {
 		s.Misses++
 		s.plan = nil
 		return nil
+	}
+	if !s.UnderWay() {
+		s.spent = s.plan
 	}
 	if g.effects.Lacking {
 		return nil // it needs an object that the plan lacks, and may well leave the plan's as they are
