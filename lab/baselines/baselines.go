@@ -20,10 +20,12 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/invariants"
 	"github.com/halden-market/fletch/lab/load"
 	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/runner"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -43,6 +45,10 @@ type Config struct {
 	Etcd, Postgres string
 	// Dir is where a folder for the data is made; empty for the system's default.
 	Dir string
+	// Cores, if there are any, are shared by all servers, which run on no others.
+	Cores []string
+	// PhaseEnded, unless it is nil, hears what each phase came to as soon as it is over.
+	PhaseEnded func(runner.Reading)
 }
 
 // database is a running baseline, together with the application in front of it.
@@ -61,11 +67,12 @@ func Run(ctx context.Context, name string, config Config) (*report.Report, error
 		return nil, err
 	}
 	defer site.close()
+	site.cores = config.Cores
 	db, err := start(ctx, name, site, config)
 	if err != nil {
 		return nil, err
 	}
-	return measure(ctx, site, db, config.Layout)
+	return measure(ctx, site, db, config)
 }
 
 func start(ctx context.Context, name string, site *site, config Config) (database, error) {
@@ -85,7 +92,8 @@ func start(ctx context.Context, name string, site *site, config Config) (databas
 	return nil, fmt.Errorf("there is no peer %q", name)
 }
 
-func measure(ctx context.Context, site *site, db database, layout *workload.Layout) (*report.Report, error) {
+func measure(ctx context.Context, site *site, db database, config Config) (*report.Report, error) {
+	layout := config.Layout
 	path := filepath.Join(site.dir, "history")
 	writer, err := history.Create(path)
 	if err != nil {
@@ -99,7 +107,7 @@ func measure(ctx context.Context, site *site, db database, layout *workload.Layo
 	driver := load.New(load.Config{
 		System: front, Shoppers: layout.Shoppers(allRegions(layout)), Directory: directory(layout), History: writer, Delays: true,
 	})
-	phases, err := play(ctx, driver, site, front, layout)
+	phases, err := play(ctx, driver, site, front, config)
 	r.SetPhases(phases)
 	if err = errors.Join(err, writer.Close(), site.checkAlive()); err != nil {
 		return nil, err
@@ -107,7 +115,7 @@ func measure(ctx context.Context, site *site, db database, layout *workload.Layo
 	return r, check(path, layout, r)
 }
 
-func play(ctx context.Context, driver *load.Driver, site *site, front *front, layout *workload.Layout) ([]report.Phase, error) {
+func play(ctx context.Context, driver *load.Driver, site *site, front *front, config Config) ([]report.Phase, error) {
 	if err := driver.Load(ctx); err != nil {
 		return nil, err
 	}
@@ -116,12 +124,12 @@ func play(ctx context.Context, driver *load.Driver, site *site, front *front, la
 	}
 	const lead = 200 * time.Millisecond
 	start, costs := driver.Now()+lead, make(chan [][]report.Cost, 1)
-	go func() { costs <- site.costs(ctx, time.Now().Add(lead), &layout.Workload) }()
+	go func() { costs <- readPhases(ctx, time.Now().Add(lead), driver, site, config) }()
 	front.playing.Store(true)
 	if err := driver.Play(ctx, start); err != nil {
 		return nil, err
 	}
-	phases := report.Phases(&layout.Workload, slices.Concat(driver.Samples()...))
+	phases := report.Phases(&config.Layout.Workload, slices.Concat(driver.Samples()...))
 	for i, cost := range <-costs {
 		phases[i].Charge(cost)
 	}
@@ -130,6 +138,31 @@ func play(ctx context.Context, driver *load.Driver, site *site, front *front, la
 	}
 	front.playing.Store(false)
 	return phases, driver.Audit(ctx)
+}
+
+// readPhases measures what each server uses in each phase.
+func readPhases(ctx context.Context, start time.Time, driver *load.Driver, site *site, config Config) (phases [][]report.Cost) {
+	if !fleet.Sleep(ctx, time.Until(start)) {
+		return nil
+	}
+	done, used := driver.Progress(), site.usage()
+	for i := range config.Layout.Phases {
+		if !fleet.Sleep(ctx, time.Until(start.Add(config.Layout.Start(i+1)))) {
+			return nil
+		}
+		doneBefore, usedBefore := done, used
+		done, used = driver.Progress(), site.usage()
+		lately := runner.Reading{Phase: i, Progress: done, Costs: slices.Clone(used)}
+		lately.Add(&doneBefore, -1)
+		for server := range used {
+			lately.Costs[server].CPU -= usedBefore[server].CPU
+		}
+		phases = append(phases, lately.Costs)
+		if config.PhaseEnded != nil {
+			config.PhaseEnded(lately)
+		}
+	}
+	return phases
 }
 
 // check replays the history with the shop's own procedures, so it also shows

@@ -3,6 +3,7 @@ package baselines
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,9 +13,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/runner"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -255,5 +259,29 @@ func TestComparisonNamesTheLosses(t *testing.T) {
 	}
 	if text := c.String(); c.OK || !strings.Contains(text, "400.0 (4.00x)") || !strings.HasSuffix(text, "FAILED\n") {
 		t.Error(text)
+	}
+}
+
+func TestEachPhaseOfAPinnedPeerIsReadApart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	config := configure(t, Postgres)
+	w := config.Layout.Workload
+	w.Phases[0].Seconds = 1
+	w.Phases = append(w.Phases, w.Phases[0], w.Phases[0])
+	config.Layout, _ = w.Lay(3, 2)
+	config.Layout.UsePlainShop()
+	self, _ := procfs.Self()
+	status, _ := self.NewStatus()
+	config.Cores = []string{fmt.Sprint(status.CpusAllowedList[0])}
+	var readings, offered int64
+	config.PhaseEnded = func(r runner.Reading) { readings, offered = readings+1, offered+r.Offered }
+	r, err := Run(t.Context(), Postgres, config)
+	if err != nil || !r.OK {
+		t.Fatal(r, err)
+	}
+	if readings != 3 || offered == 0 || offered > 900 {
+		t.Errorf("%d readings have %d of about 750 operations", readings, offered)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -17,13 +18,13 @@ import (
 
 	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/lab/report"
-	"github.com/halden-market/fletch/lab/workload"
 )
 
 // site owns all that a baseline uses on this machine: a folder, ports and processes.
 type site struct {
 	dir       string
 	authority *authority
+	cores     []string // for the servers; none means any
 
 	mu       sync.Mutex
 	ports    loopback.Ports
@@ -88,6 +89,9 @@ func (s *site) launch(name string, user *syscall.Credential, stop syscall.Signal
 		return err
 	}
 	defer func() { _ = log.Close() }()
+	if len(s.cores) > 0 {
+		argv = append([]string{"taskset", "-c", strings.Join(s.cores, ",")}, argv...)
+	}
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Dir = s.dir
 	cmd.Stdout = log
@@ -138,28 +142,6 @@ func (s *site) await(ctx context.Context, what string, try func() error) error {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
-}
-
-// costs measures what each server uses in each phase of a workload.
-func (s *site) costs(ctx context.Context, start time.Time, w *workload.Workload) (phases [][]report.Cost) {
-	var before []report.Cost
-	for boundary := range len(w.Phases) + 1 {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(time.Until(start.Add(w.Start(boundary)))):
-		}
-		now := s.usage()
-		if before != nil {
-			phase := slices.Clone(now)
-			for i := range phase {
-				phase[i].CPU -= before[i].CPU
-			}
-			phases = append(phases, phase)
-		}
-		before = now
-	}
-	return phases
 }
 
 // usage reads each server's CPU time so far and its memory now, with those of its

@@ -16,7 +16,9 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
+	"github.com/halden-market/fletch/lab/baselines"
 	"github.com/halden-market/fletch/lab/capacity"
+	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/runner"
 	"github.com/halden-market/fletch/lab/workload"
 )
@@ -27,6 +29,8 @@ type capacityFlags struct {
 	cores   int
 	start   float64
 	noCheck bool
+	system  string
+	peer    baselines.Config // unless the system is Fletch
 }
 
 func init() {
@@ -40,6 +44,7 @@ plays the last rate that held, and its history is checked. The traffic is the la
 phase of the workload, by default workloads/peak.json. It needs Linux, taskset and
 idle cores. See lab/README.md.`,
 		Example: `  fletch-lab capacity --report capacity.json
+  fletch-lab capacity --system postgres
   taskset -c 0-7 fletch-lab capacity --shop plain --fletch ../old/bin/fletch`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -55,6 +60,7 @@ idle cores. See lab/README.md.`,
 	set.IntVar(&f.cores, "proxy-cores", 0, "cores for all proxies together (default 6 if there are 14, or else 3)")
 	set.Float64Var(&f.start, "start", 0, "the first rate (default 1500 for each of those cores)")
 	set.BoolVar(&f.noCheck, "no-check", false, "stop after the search")
+	set.StringVar(&f.system, "system", baselines.Fletch, "or etcd, postgres or postgres-regional, whose servers then get the proxies' cores")
 	for _, name := range []string{"seed", "report", "shop", "jwt", "direct", "placement", "replicas", "tls", "fletch", "dir"} {
 		set.AddFlag(ofRun.Flags().Lookup(name))
 	}
@@ -68,6 +74,9 @@ func (f *capacityFlags) run(command *cobra.Command, path string) error {
 	}
 	if f.start < 0 {
 		return errors.New("--start must be above 0")
+	}
+	if err := findPrograms(command.Context(), f.system, &f.peer); err != nil {
+		return err
 	}
 	if err := f.pin(); err != nil {
 		return err
@@ -116,20 +125,33 @@ func (f *capacityFlags) pin() error {
 	return nil
 }
 
-// play does a run on the pinned cores.
-func (f *capacityFlags) play(command *cobra.Command, w *workload.Workload, run func(runner.Config) error) error {
+// play does a run on the pinned cores. With phaseEnded, that is the only account of it.
+func (f *capacityFlags) play(ctx context.Context, command *cobra.Command, w *workload.Workload, phaseEnded func(runner.Reading)) (r *report.Report, err error) {
 	layout, err := f.lay(w)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if f.system != baselines.Fletch {
+		peer := f.peer
+		peer.Layout, peer.Leader = layout, baselines.BestLeader(f.regions)
+		peer.Dir, peer.Cores, peer.PhaseEnded = f.agent.Dir, f.agent.Cores, phaseEnded
+		return baselines.Run(ctx, f.system, peer)
 	}
 	config, err := f.configOf(command, layout)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	config.WaitLimit = time.Minute
+	if phaseEnded != nil {
+		config.Progress, config.PhaseEnded = nil, phaseEnded
+	}
 	// The stairs go far beyond what will be played, so their top rate must not decide this.
 	generators := min(max(runtime.GOMAXPROCS(0)/4, 1), (f.cores+1)/2)
-	return f.here(command, config, generators, run)
+	err = f.here(command, config, generators, func(config runner.Config) (err error) {
+		r, err = runner.Run(ctx, config)
+		return err
+	})
+	return r, err
 }
 
 var errSaturated = errors.New("the search is over")
@@ -139,39 +161,30 @@ func (f *capacityFlags) search(command *cobra.Command, w *workload.Workload) (*c
 	ctx, stop := context.WithCancelCause(command.Context())
 	defer stop(nil)
 	command.PrintErrln(capacity.Heading)
-	err := f.play(command, search.Stairs, func(config runner.Config) error {
-		config.Progress = nil
-		config.PhaseEnded = func(r runner.Reading) {
-			step, over := search.Note(r)
-			if step != nil {
-				command.PrintErrln(step)
-			}
-			if over {
-				stop(errSaturated)
-			}
+	r, err := f.play(ctx, command, search.Stairs, func(r runner.Reading) {
+		step, over := search.Note(r)
+		if step != nil {
+			command.PrintErrln(step)
 		}
-		r, err := runner.Run(ctx, config)
-		switch {
-		case errors.Is(err, errSaturated):
-			return nil
-		case err == nil:
-			return fmt.Errorf("the play ended before the search: %q", slices.Concat(r.Violations, r.Warnings))
+		if over {
+			stop(errSaturated)
 		}
-		return err
 	})
-	if err != nil {
-		return nil, err
+	switch {
+	case errors.Is(context.Cause(ctx), errSaturated):
+		return search.Result()
+	case err == nil:
+		err = fmt.Errorf("the play ended before the search: %q", slices.Concat(r.Violations, r.Warnings))
 	}
-	return search.Result()
+	return nil, err
 }
 
-func (f *capacityFlags) check(command *cobra.Command, w *workload.Workload, result *capacity.Result) error {
-	return f.play(command, capacity.Steady(w, f.regions*f.proxies, result.Saturated.Rate), func(config runner.Config) (err error) {
-		if result.Check, err = runner.Run(command.Context(), config); err != nil {
-			return err
-		}
-		unsaved := f.runFlags
-		unsaved.report = "" // it is part of the result
-		return unsaved.deliver(command, result.Check)
-	})
+func (f *capacityFlags) check(command *cobra.Command, w *workload.Workload, result *capacity.Result) (err error) {
+	result.Check, err = f.play(command.Context(), command, capacity.Steady(w, f.regions*f.proxies, result.Saturated.Rate), nil)
+	if err != nil {
+		return err
+	}
+	unsaved := f.runFlags
+	unsaved.report = "" // it is part of the result
+	return unsaved.deliver(command, result.Check)
 }

@@ -82,19 +82,24 @@ func (c *contest) prepare(ctx context.Context, path string) (err error) {
 		return fmt.Errorf("%s is none of the first %d regions of world.json", c.leader, c.regions)
 	}
 	for _, system := range c.systems {
-		switch {
-		case !slices.Contains(allSystems, system):
-			err = fmt.Errorf("no system %q: try some of %v", system, allSystems)
-		case system == baselines.Etcd && c.peers.Etcd == "":
-			c.peers.Etcd, err = baselines.BuildEtcd(ctx)
-		case (system == baselines.Postgres || system == baselines.PostgresRegional) && c.peers.Postgres == "":
-			c.peers.Postgres, err = baselines.FindPostgres()
-		}
-		if err != nil {
+		if err := findPrograms(ctx, system, &c.peers); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findPrograms fills in those that a system needs, unless they were named.
+func findPrograms(ctx context.Context, system string, peers *baselines.Config) (err error) {
+	switch {
+	case !slices.Contains(allSystems, system):
+		err = fmt.Errorf("no system %q: try some of %v", system, allSystems)
+	case system == baselines.Etcd && peers.Etcd == "":
+		peers.Etcd, err = baselines.BuildEtcd(ctx)
+	case (system == baselines.Postgres || system == baselines.PostgresRegional) && peers.Postgres == "":
+		peers.Postgres, err = baselines.FindPostgres()
+	}
+	return err
 }
 
 func (c *contest) layout(path string) (*workload.Layout, error) {
