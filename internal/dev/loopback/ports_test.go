@@ -25,7 +25,6 @@ func TestTwoClustersNeverShareAPort(t *testing.T) {
 	}
 }
 
-
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
