@@ -97,6 +97,7 @@ func (h *history) trim(now time.Duration) {
 	bytes := 0
 	for _, t := range *h {
 		t.bases = slices.DeleteFunc(t.bases, func(b base) bool { return now-b.outdated > baseLife })
+		t.usual = usualChange{} // its base may go
 		bytes += t.baseBytes()
 	}
 	if bytes > mostBaseBytes {
@@ -109,12 +110,15 @@ func (h *history) trim(now time.Duration) {
 	*h = slices.DeleteFunc(*h, func(t *topic) bool { return len(t.bases) == 0 })
 }
 
+// changeHeadBytes is the most that appendChange adds. A key's place has two digits at most.
+const changeHeadBytes, changesEvent = len(changesEvent) + 2, "event: changes\ndata: "
+
 // appendChange begins a change of a stream's key, by the number of keys that it skips. It shares the event of
 // the key previous, with which b must end, unless that is -1.
 func appendChange(b []byte, previous, key int) []byte {
 	gap := key - previous - 1
 	if previous < 0 {
-		b = append(b, "event: changes\ndata: "...)
+		b = append(b, changesEvent...)
 	} else {
 		b = b[:len(b)-len(endOfEvent)]
 	}

@@ -133,6 +133,43 @@ func TestStreamsShareAPatchAndLargeValuesLoseTheirBasesFirst(t *testing.T) {
 	}
 }
 
+// Each stream has a twin, which is never given the usual change.
+func TestTheUsualChangeIsWhatAStreamWouldHaveFound(t *testing.T) {
+	var kept history
+	topics, twins := make([]topic, 60), make([][2]stream, 8)
+	for i := range 2 * len(twins) {
+		s := &twins[i/2][i%2]
+		s.changes = i >= 2
+		for k := range topics {
+			s.keys = append(s.keys, watched{&topics[k], watch.NewCursor(time.Second)})
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for now := time.Second; now < 30*time.Second; now += 10 * time.Millisecond {
+		written := &topics[random.IntN(len(topics))]
+		written.latest = watch.Copy{Version: written.shown.Version + 1, AsOf: now}
+		if n := random.IntN(20); n > 0 {
+			written.latest.Value = fmt.Appendf(nil, "%3000s", strings.Repeat("x", 100*n))
+		}
+		kept.advance(written, now)
+		if now%time.Second == 0 {
+			kept.trim(now)
+		}
+		pair := &twins[random.IntN(len(twins))]
+		usual := make([]usualChange, len(topics))
+		for k := range topics {
+			usual[k], topics[k].usual = topics[k].usual, usualChange{}
+		}
+		want := string(pair[0].fill(nil, now, new(tally)))
+		for k := range topics {
+			topics[k].usual = usual[k]
+		}
+		if got := string(pair[1].fill(nil, now, new(tally))); got != want {
+			t.Fatalf("at %v a stream is sent %.300q, and its twin %.300q", now, got, want)
+		}
+	}
+}
+
 func TestAStadiumsFirstWatcherMayHangUpBeforeItsStatesCome(t *testing.T) {
 	t.Parallel()
 	h := start(t, Config{})

@@ -161,7 +161,7 @@ func (s *stream) fill(b []byte, now time.Duration, count *tally) []byte {
 		t, had := w.topic, w.cursor.Version()
 		switch live := w.cursor.StaysLive(&t.shown, now); {
 		case live && had == t.shown.Version:
-		case live && s.changes && had == t.usual.version && len(t.usual.change) > 0 && len(b)+len(t.usual.change) < writeBytes:
+		case live && s.changes && had == t.usual.version && len(t.usual.change) > 0 && len(b)+changeHeadBytes+len(t.usual.change) < writeBytes:
 			w.cursor.Take(&t.shown)
 			count.events++
 			b, changed = append(appendChange(b, changed, key), t.usual.change...), key
