@@ -89,14 +89,22 @@ func (p *pages) isHeap(from, to uintptr) bool {
 	return (from|to)%hugePage == 0 && uint64(max(from, landmark)-min(from, landmark)) < reach
 }
 
-// ReserveHugePages puts the heap's next gigabytes on huge pages, for a program whose heap
-// grows faster than enlarge could follow. It uses addresses, and no memory.
-func ReserveHugePages(gigabytes int) {
-	blocks := make([][]byte, gigabytes)
-	for i := range blocks {
-		blocks[i] = make([]byte, 1<<30)
-		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE)
+// reserve asks for huge pages where the heap will grow next, by so many bytes. It uses addresses, and no memory.
+//
+// A heap grows by hundreds of megabytes just when its proxy gets busy. Left to enlarge, that would take a fault
+// for each small page, and then a copy, and the proxy would run on small pages for most of a minute.
+func (p *pages) reserve(size uint64) {
+	// Go clears a block if any of it has been used before, so a few must be small enough for that.
+	const block = 2 * hugePage
+	percent := debug.SetGCPercent(-1)
+	p.asked = map[uintptr]bool{}
+	for range size / block {
+		from := reflect.ValueOf(make([]byte, block)).Pointer()
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, block, unix.MADV_HUGEPAGE)
+		for at := from &^ (hugePage - 1); at < from+block; at += hugePage {
+			p.asked[at] = true
+		}
 	}
-	clear(blocks)
 	debug.FreeOSMemory()
+	debug.SetGCPercent(percent)
 }

@@ -2,8 +2,11 @@ package runtimetune
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"os"
+	"reflect"
+	"runtime"
 	"testing"
 )
 
@@ -29,4 +32,27 @@ func TestAHeapThatHasReachedItsLimitAsksForNoHugePages(t *testing.T) {
 	if asksForHugePages(t) {
 		t.Error("the kernel may still fill in what Go gives back")
 	}
+}
+
+func TestAHeapGrowsOntoHugePages(t *testing.T) {
+	const size = 256 << 20
+	var heap pages
+	heap.reserve(2 * size)
+	defer heap.withdraw()
+	if !asksForHugePages(t) {
+		t.Skip("the kernel has no huge pages")
+	}
+	growth := make([]byte, size)
+	middle := reflect.ValueOf(growth).Pointer() + size/2
+	mappings, _ := os.ReadFile("/proc/self/smaps")
+	inside := false
+	for line := range bytes.Lines(mappings) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(string(line), "%x-%x", &from, &to); err == nil {
+			inside = from <= middle && middle < to
+		} else if inside && bytes.HasPrefix(line, []byte("VmFlags:")) && !bytes.Contains(line, []byte(" hg ")) {
+			t.Errorf("what the heap has grown by is on small pages: %s", line)
+		}
+	}
+	runtime.KeepAlive(growth)
 }

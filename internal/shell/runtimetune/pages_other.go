@@ -6,5 +6,4 @@ type pages struct{}
 
 func (pages) enlarge(uint64) {}
 
-// ReserveHugePages does nothing here.
-func ReserveHugePages(int) {}
+func (pages) reserve(uint64) {}

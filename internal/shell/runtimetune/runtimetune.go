@@ -53,6 +53,8 @@ const (
 	rushedGrowth = 3
 	// A heap is steady while less than one part in steadyGrowth of its room survives.
 	steadyGrowth = 10
+	// reserved is how much of the heap is on huge pages from its first use. That has room for a rushed one.
+	reserved = 2 << 30
 	// leastHeap is the least that the live heap is taken for, and the least room that it gets.
 	leastHeap = 8 << 20
 	// backstop is how many times its room the heap may grow before Go itself collects.
@@ -120,12 +122,16 @@ func Tune(limit int) {
 	} else {
 		_ = ring.Close()
 	}
-	go tune(os.Getenv("GOGC") == "")
+	heap := new(pages)
+	heap.reserve(min(uint64(debug.SetMemoryLimit(-1))/2, reserved))
+	go tune(newCollector(heap), os.Getenv("GOGC") == "")
 }
 
-func tune(collects bool) {
+// ReserveHugePages puts the heap's next gigabytes on huge pages, for a program that is no proxy.
+func ReserveHugePages(gigabytes int) { new(pages).reserve(uint64(gigabytes) << 30) }
+
+func tune(heap *collector, collects bool) {
 	var use cpuMeter
-	heap := newCollector()
 	for p := usualProfile; ; time.Sleep(tuneEvery) {
 		if cores := use.read(); cores > busyAbove {
 			p = busyProfile
@@ -156,7 +162,7 @@ type collector struct {
 	began time.Time // the last collection
 }
 
-func newCollector() *collector {
+func newCollector(heap *pages) *collector {
 	c := &collector{
 		samples: []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}},
 		due:     make(chan struct{}),
@@ -180,7 +186,6 @@ func newCollector() *collector {
 		}
 	}()
 	go func() {
-		var heap pages
 		for range collected {
 			heap.enlarge(c.limit)
 		}
