@@ -76,10 +76,7 @@ func (s *State) reclaim(key object.Key) {
 
 func (s *State) updateDirectory(arrows []object.Arrow) {
 	for _, a := range arrows {
-		directory := &s.Buckets[a.Key.Bucket()].Directory
-		if entry, allocated := directory.get(a.Key); allocated && entry.Moves < a.Place.Moves {
-			directory.set(a.Key, a.Place)
-		}
+		s.Buckets[a.Key.Bucket()].Directory.advance(a.Key, a.Place)
 	}
 }
 

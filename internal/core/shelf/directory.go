@@ -110,6 +110,17 @@ func (d *Directory) set(key object.Key, place object.Place) {
 	if !found {
 		c.end = c.start
 	}
+	d.put(c, key, place)
+}
+
+// advance is set for a name that has an entry with fewer moves, and otherwise does nothing.
+func (d *Directory) advance(key object.Key, place object.Place) {
+	if c, found := d.find(key); found && c.place.Moves < place.Moves {
+		d.put(c, key, place)
+	}
+}
+
+func (d *Directory) put(c cursor, key object.Key, place object.Place) {
 	var entry [64]byte
 	d.replace(c, appendEntry(entry[:0], key, place))
 }

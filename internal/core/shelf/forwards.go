@@ -15,8 +15,8 @@ const hashedForwards = 64 << 10
 
 // Forwards map the keys of objects that have left to where they went. The zero value is empty.
 //
-// A shelf that retires has one for nearly every object that it had, so they are in a tree, which costs nothing to copy.
-// But a hot shelf makes and drops one for every visit, so up to hashedForwards of those are in a hash table. No key is in both.
+// A busy shelf makes and drops one for every move, so the first hashedForwards are in a hash table. One whose buckets
+// are out of reach may have any number, so the rest are in a tree, which costs nothing to copy. No key is in both.
 type Forwards struct {
 	hashed map[object.Key]object.Place
 	most   int // that hashed has had
@@ -54,14 +54,9 @@ func (f *Forwards) Clone() Forwards {
 }
 
 func (f *Forwards) set(key object.Key, place object.Place) {
-	delete(f.hashed, key)
-	f.rest.Set(key, place)
-}
-
-// setVisitor is set for an object that was only lent to the shelf.
-func (f *Forwards) setVisitor(key object.Key, place object.Place) {
 	if len(f.hashed) >= hashedForwards {
-		f.set(key, place)
+		delete(f.hashed, key)
+		f.rest.Set(key, place)
 		return
 	}
 	if f.hashed == nil {

@@ -158,9 +158,9 @@ func (s *State) walkFrom(from object.Key) Walk {
 	w := s.Walk()
 	w.unpacked = slices.DeleteFunc(w.unpacked, func(key object.Key) bool { return key < from })
 	heap.Init(&w.unpacked)
-	if page, slot, _ := s.Objects.packed.find(from); len(w.pages) > 0 {
-		w.pages[page] = w.pages[page][slot:]
-		w.pages = slices.DeleteFunc(w.pages[page:], func(objects []packed) bool { return len(objects) == 0 })
+	if len(w.pages) > 0 {
+		w.pages = w.pages[s.Objects.packed.pageFor(from):]
+		w.skip(w.pages[0].before(from))
 	}
 	return w
 }

@@ -162,8 +162,15 @@ func (t *Objects) add(o *object.Object) {
 	t.added++
 }
 
-// remove takes away an object that is here.
-func (t *Objects) remove(key object.Key) { t.unlink(t.use(key)) }
+// remove takes away an object and returns it, or nil if it is not here.
+func (t *Objects) remove(key object.Key) *object.Object {
+	u := t.use(key)
+	if u == nil {
+		return nil
+	}
+	t.unlink(u)
+	return &u.Object
+}
 
 func (t *Objects) link(u *unpacked) {
 	u.slot = int32(len(t.ring))

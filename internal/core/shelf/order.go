@@ -1,9 +1,12 @@
 package shelf
 
 import (
+	"bytes"
 	"container/heap"
 	"slices"
 	"sort"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -17,70 +20,117 @@ import (
 //   - No page is empty, and the keys ascend within pages and from one page to the next.
 //   - A page never changes. It is replaced.
 type packedSet struct {
-	pages [][]packed
+	pages []page
 	count int
+}
+
+// page has what a search needs apart from its objects, since each of those that it touched would be a miss of the processor's caches.
+type page struct {
+	first   object.Key
+	objects []packed
+	tags    []byte // tagOf each object's key
 }
 
 // pageObjects is the most that a page has. A change copies one page, and a copy of the set lists them all.
 const pageObjects = 128
 
+func newPage(objects []packed, tags []byte) page { return page{objects[0].key(), objects, tags} }
+
+func tagOf(key object.Key) byte { return byte(xxhash.Sum64String(string(key))) }
+
+// slotOf is -1 if the key is not here.
+func (p *page) slotOf(key object.Key) int {
+	tag := tagOf(key)
+	for slot := 0; ; slot++ {
+		skipped := bytes.IndexByte(p.tags[slot:], tag)
+		if skipped < 0 {
+			return -1
+		}
+		slot += skipped
+		if p.objects[slot].key() == key {
+			return slot
+		}
+	}
+}
+
+// before counts the objects whose keys are less than one.
+func (p *page) before(key object.Key) int {
+	return sort.Search(len(p.objects), func(i int) bool { return p.objects[i].key() >= key })
+}
+
+func (p *page) with(o packed) page {
+	key := o.key()
+	at := p.before(key)
+	return newPage(slices.Concat(p.objects[:at], []packed{o}, p.objects[at:]), slices.Concat(p.tags[:at], []byte{tagOf(key)}, p.tags[at:]))
+}
+
+func (p *page) without(slot int) page {
+	return newPage(slices.Concat(p.objects[:slot], p.objects[slot+1:]), slices.Concat(p.tags[:slot], p.tags[slot+1:]))
+}
+
+func (p *page) part(from, to int) page {
+	return newPage(slices.Clone(p.objects[from:to]), slices.Clone(p.tags[from:to]))
+}
+
 func (s *packedSet) clone() packedSet { return packedSet{slices.Clone(s.pages), s.count} }
 
-// find tells where a key is, or else where it would be inserted.
-func (s *packedSet) find(key object.Key) (page, slot int, found bool) {
+// pageFor is the index of the only page that can have a key. The set must not be empty.
+func (s *packedSet) pageFor(key object.Key) int {
+	return sort.Search(len(s.pages)-1, func(i int) bool { return s.pages[i+1].first > key })
+}
+
+// find tells where a key is. The slot is -1 if it is not here.
+func (s *packedSet) find(key object.Key) (at, slot int) {
 	if s.count == 0 {
-		return 0, 0, false
+		return 0, -1
 	}
-	page = sort.Search(len(s.pages)-1, func(i int) bool { return s.pages[i+1][0].key() > key })
-	objects := s.pages[page]
-	slot = sort.Search(len(objects), func(i int) bool { return objects[i].key() >= key })
-	return page, slot, slot < len(objects) && objects[slot].key() == key
+	at = s.pageFor(key)
+	return at, s.pages[at].slotOf(key)
 }
 
 // get returns "" if the object is not here.
 func (s *packedSet) get(key object.Key) packed {
-	if page, slot, found := s.find(key); found {
-		return s.pages[page][slot]
+	if at, slot := s.find(key); slot >= 0 {
+		return s.pages[at].objects[slot]
 	}
 	return ""
 }
 
 // add takes an object that is not here.
-func (s *packedSet) add(p packed) {
-	page, slot, _ := s.find(p.key())
+func (s *packedSet) add(o packed) {
 	if s.count == 0 {
-		s.pages = [][]packed{nil}
+		s.pages = make([]page, 1)
 	}
 	s.count++
-	objects := slices.Concat(s.pages[page][:slot], []packed{p}, s.pages[page][slot:])
-	s.pages[page] = objects
-	if len(objects) > pageObjects {
-		const half = pageObjects / 2
-		s.pages = slices.Replace(s.pages, page, page+1, slices.Clone(objects[:half]), slices.Clone(objects[half:]))
+	at := s.pageFor(o.key())
+	grown := s.pages[at].with(o)
+	s.pages[at] = grown
+	if size := len(grown.objects); size > pageObjects {
+		s.pages = slices.Replace(s.pages, at, at+1, grown.part(0, size/2), grown.part(size/2, size))
 	}
 }
 
 // take removes an object and returns it, or "" if it is not here.
 func (s *packedSet) take(key object.Key) packed {
-	page, slot, found := s.find(key)
-	if !found {
+	at, slot := s.find(key)
+	if slot < 0 {
 		return ""
 	}
 	s.count--
-	objects := s.pages[page]
-	if len(objects) == 1 {
-		s.pages = slices.Delete(s.pages, page, page+1)
+	old := s.pages[at]
+	if len(old.objects) == 1 {
+		s.pages = slices.Delete(s.pages, at, at+1)
 	} else {
-		s.pages[page] = slices.Concat(objects[:slot], objects[slot+1:])
+		s.pages[at] = old.without(slot)
 	}
-	return objects[slot]
+	return old.objects[slot]
 }
 
 // all yields the objects in ascending order of key.
 func (s *packedSet) all(yield func(packed) bool) {
-	for _, page := range s.pages {
-		for _, p := range page {
-			if !yield(p) {
+	for _, p := range s.pages {
+		for _, o := range p.objects {
+			if !yield(o) {
 				return
 			}
 		}
@@ -90,7 +140,7 @@ func (s *packedSet) all(yield func(packed) bool) {
 // Walk goes over the keys that a state held at one moment, in ascending order. The zero value is done.
 // It keeps alive the packed objects that it has yet to reach, so finish it or drop it.
 type Walk struct {
-	pages    [][]packed // none is empty
+	pages    []page // only their objects count, and none is without
 	unpacked keyHeap
 }
 
@@ -109,18 +159,23 @@ func (w *Walk) Done() bool { return len(w.pages)+len(w.unpacked) == 0 }
 
 // Next returns the next key of a walk that is not done.
 func (w *Walk) Next() object.Key {
-	if len(w.pages) == 0 || len(w.unpacked) > 0 && w.unpacked[0] < w.pages[0][0].key() {
+	if len(w.pages) == 0 || len(w.unpacked) > 0 && w.unpacked[0] < w.pages[0].objects[0].key() {
 		key := w.unpacked[0]
 		heap.Pop(&w.unpacked)
 		return key
 	}
-	key := clone(w.pages[0][0].key())
-	w.pages[0] = w.pages[0][1:]
-	if len(w.pages[0]) == 0 {
-		w.pages[0] = nil
+	key := clone(w.pages[0].objects[0].key())
+	w.skip(1)
+	return key
+}
+
+// skip passes some objects of the first page.
+func (w *Walk) skip(objects int) {
+	w.pages[0].objects = w.pages[0].objects[objects:]
+	if len(w.pages[0].objects) == 0 {
+		w.pages[0] = page{}
 		w.pages = w.pages[1:]
 	}
-	return key
 }
 
 // keyHeap implements heap.Interface. It leaves most of the work of sorting to the steps of a walk.
