@@ -2,12 +2,13 @@ package runtimetune
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"os"
-	"reflect"
-	"runtime"
+	"syscall"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 func asksForHugePages(t *testing.T) bool {
@@ -23,36 +24,32 @@ func TestAHeapThatHasReachedItsLimitAsksForNoHugePages(t *testing.T) {
 	if asksForHugePages(t) {
 		t.Skip("something else asks for huge pages")
 	}
-	var heap pages
-	heap.enlarge(math.MaxInt64)
+	heap := newPages(0)
+	heap.tend(math.MaxInt64)
 	if !asksForHugePages(t) {
 		t.Skip("the kernel has no huge pages")
 	}
-	heap.enlarge(1 << 20)
+	heap.tend(1 << 20)
 	if asksForHugePages(t) {
 		t.Error("the kernel may still fill in what Go gives back")
 	}
 }
 
-func TestAHeapGrowsOntoHugePages(t *testing.T) {
-	const size = 256 << 20
-	var heap pages
-	heap.reserve(2 * size)
+func TestAHeapGrowsIntoFetchedMemoryWithoutFaults(t *testing.T) {
+	const size = 128 << 20
+	if _, _, errno := syscall.Syscall(unix.SYS_MADVISE, 0, 0, unix.MADV_POPULATE_WRITE); errno != 0 {
+		t.Skip("the kernel cannot fetch memory")
+	}
+	heap := newPages(4 * size)
 	defer heap.withdraw()
-	if !asksForHugePages(t) {
-		t.Skip("the kernel has no huge pages")
+	heap.wanted.Store(2 * size)
+	heap.fetch(heap.list())
+
+	growth, resident := make([]byte, size), make([]byte, size/os.Getpagesize())
+	if _, _, errno := syscall.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&growth[0])), size, uintptr(unsafe.Pointer(&resident[0]))); errno != 0 {
+		t.Fatal(errno)
 	}
-	growth := make([]byte, size)
-	middle := reflect.ValueOf(growth).Pointer() + size/2
-	mappings, _ := os.ReadFile("/proc/self/smaps")
-	inside := false
-	for line := range bytes.Lines(mappings) {
-		var from, to uintptr
-		if _, err := fmt.Sscanf(string(line), "%x-%x", &from, &to); err == nil {
-			inside = from <= middle && middle < to
-		} else if inside && bytes.HasPrefix(line, []byte("VmFlags:")) && !bytes.Contains(line, []byte(" hg ")) {
-			t.Errorf("what the heap has grown by is on small pages: %s", line)
-		}
+	if missing := bytes.Count(resident, []byte{0}); missing > len(resident)/10 || heap.lags() {
+		t.Errorf("%d of %d pages have yet to be fetched", missing, len(resident))
 	}
-	runtime.KeepAlive(growth)
 }

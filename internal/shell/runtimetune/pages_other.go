@@ -2,8 +2,11 @@
 
 package runtimetune
 
-type pages struct{}
+type pages struct{ supply }
 
-func (pages) enlarge(uint64) {}
+func newPages(uint64) *pages { return new(pages) }
 
-func (pages) reserve(uint64) {}
+func (p *pages) tend(limit uint64) { p.fetched.Store(limit) }
+
+// ReserveHugePages does nothing here.
+func ReserveHugePages(int) {}

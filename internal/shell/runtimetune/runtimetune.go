@@ -53,8 +53,6 @@ const (
 	rushedGrowth = 3
 	// A heap is steady while less than one part in steadyGrowth of its room survives.
 	steadyGrowth = 10
-	// reserved is how much of the heap is on huge pages from its first use. That has room for a rushed one.
-	reserved = 2 << 30
 	// leastHeap is the least that the live heap is taken for, and the least room that it gets.
 	leastHeap = 8 << 20
 	// backstop is how many times its room the heap may grow before Go itself collects.
@@ -122,13 +120,9 @@ func Tune(limit int) {
 	} else {
 		_ = ring.Close()
 	}
-	heap := new(pages)
-	heap.reserve(min(uint64(debug.SetMemoryLimit(-1))/2, reserved))
+	heap := newPages(min(uint64(debug.SetMemoryLimit(-1))/2, rushedProfile.budget))
 	go tune(newCollector(heap), os.Getenv("GOGC") == "")
 }
-
-// ReserveHugePages puts the heap's next gigabytes on huge pages, for a program that is no proxy.
-func ReserveHugePages(gigabytes int) { new(pages).reserve(uint64(gigabytes) << 30) }
 
 func tune(heap *collector, collects bool) {
 	var use cpuMeter
@@ -150,6 +144,8 @@ func tune(heap *collector, collects bool) {
 type collector struct {
 	samples []metrics.Sample
 	due     chan struct{}
+	tend    chan struct{}
+	supply  *supply
 	percent int
 	limit   uint64 // Go's own, at which it collects without being asked
 	// scanned is the bytes that the last collection had to search for pointers, which is most of its work.
@@ -162,14 +158,19 @@ type collector struct {
 	began time.Time // the last collection
 }
 
+// supply is how many bytes at the heap's start are to be fetched from the system before their use, and how many have been.
+type supply struct{ wanted, fetched atomic.Uint64 }
+
+func (s *supply) lags() bool { return s.fetched.Load() < s.wanted.Load() }
+
 func newCollector(heap *pages) *collector {
 	c := &collector{
 		samples: []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}},
 		due:     make(chan struct{}),
+		tend:    make(chan struct{}, 1),
+		supply:  &heap.supply,
 		limit:   uint64(debug.SetMemoryLimit(-1)),
 	}
-	// Enlarging pages can take seconds, and the next collection must not wait for it.
-	collected := make(chan struct{}, 1)
 	go func() {
 		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/live:bytes"}}
 		var left int64
@@ -182,12 +183,12 @@ func newCollector(heap *pages) *collector {
 			live := int64(scan[1].Value.Uint64())
 			c.grown, left = live-left, live
 			adjust(func() { processors.borrowed -= collectors })
-			offer(collected)
+			offer(c.tend)
 		}
 	}()
-	go func() {
-		for range collected {
-			heap.enlarge(c.limit)
+	go func() { // this can take seconds, and the next collection must not wait for it
+		for range c.tend {
+			heap.tend(c.limit)
 		}
 	}()
 	return c
@@ -203,7 +204,8 @@ func (c *collector) begin(now time.Time) {
 	if c.rushed.Load() {
 		since /= rushedRoom
 	}
-	c.rushed.Store(c.pressed.Load() && since < frequent && !CrowdArriving.Load() && c.grown < int64(c.room(busyProfile, 0)/steadyGrowth))
+	hadBusyRoom := c.rushed.Load() || c.pressed.Load() && !c.supply.lags()
+	c.rushed.Store(hadBusyRoom && since < frequent && !CrowdArriving.Load() && c.grown < int64(c.room(busyProfile, 0)/steadyGrowth))
 	c.pressed.Store(since < frequent)
 	c.began = now
 }
@@ -220,10 +222,24 @@ func (c *collector) room(p profile, live uint64) uint64 {
 	return min(p.room(live, c.scanned.Load()), max((c.limit-min(live, c.limit))/2, leastHeap))
 }
 
+// order asks for the memory of any room beyond the usual, and returns as much of that room as has come.
+func (c *collector) order(room, live uint64) uint64 {
+	usual := usualProfile.room(live, c.scanned.Load())
+	if room <= usual {
+		c.supply.wanted.Store(0)
+		return room
+	}
+	c.supply.wanted.Store(live + room)
+	if c.supply.lags() {
+		offer(c.tend)
+	}
+	return min(max(c.supply.fetched.Load(), live+usual)-live, room)
+}
+
 func (c *collector) review(p profile) {
 	metrics.Read(c.samples)
 	live, used := max(c.samples[0].Value.Uint64(), leastHeap), c.samples[1].Value.Uint64()
-	room := c.room(p, live)
+	room := c.order(c.room(p, live), live)
 	// Each change stops the world for a moment, so small ones are not made.
 	if next := int(backstop * room * 100 / live); next*10 > c.percent*11 || next*10 < c.percent*9 {
 		c.percent = next

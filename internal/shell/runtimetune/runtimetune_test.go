@@ -23,7 +23,7 @@ func TestBorrowedProcessorsAreBoundedAndReturned(t *testing.T) {
 
 func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
 	const live = 4 * leastHeap
-	c, now := &collector{limit: 2 << 30}, time.Now()
+	c, now := &collector{limit: 2 << 30, supply: new(supply)}, time.Now()
 	for i, step := range []struct {
 		after time.Duration
 		want  profile
@@ -48,5 +48,16 @@ func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
 	c.limit, c.grown = 1<<30, int64(rushedProfile.ample/4)
 	if c.begin(now); c.room(usualProfile, live) != busyProfile.ample {
 		t.Error("a heap that grows fast is rushed")
+	}
+}
+
+func TestMoreRoomWaitsForItsMemory(t *testing.T) {
+	const live = 4 * leastHeap
+	c, usual, busy := &collector{supply: new(supply)}, usualProfile.ample, busyProfile.ample
+	for fetched, want := range map[uint64]uint64{0: usual, live + usual + 1: usual + 1, live + 2*busy: busy} {
+		c.supply.fetched.Store(fetched)
+		if got := c.order(busy, live); got != want || c.supply.wanted.Load() != live+busy {
+			t.Errorf("with %d bytes fetched there is room for %d, want %d; %d are ordered", fetched, got, want, c.supply.wanted.Load())
+		}
 	}
 }
