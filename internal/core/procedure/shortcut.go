@@ -299,6 +299,9 @@ func (t translator) assignment(target syntax.Expr) assignment {
 			return true
 		}
 	case *syntax.IndexExpr:
+		if x, name := hooked(e.X, hookGrow), hooked(e.Y, hookKey); x != nil && shortString(name) {
+			return t.setField(x, name)
+		}
 		container, key := t.expression(e.X), t.expression(e.Y)
 		return func(f frame, v starlark.Value) bool {
 			x, y := both(f, container, key)

@@ -1,6 +1,7 @@
 package procedure
 
 import (
+	"cmp"
 	"slices"
 
 	"go.starlark.net/starlark"
@@ -32,11 +33,7 @@ func (t translator) callOf(e *syntax.CallExpr) expression {
 			return t.apply(e.Args[0], simple)
 		}
 	}
-	callee := e.Fn
-	if hooked, is := callee.(*syntax.IndexExpr); is && isNamed(hooked.X, hookMethod) {
-		callee = hooked.Y
-	}
-	if dot, is := callee.(*syntax.DotExpr); is && len(args.names) == 0 {
+	if dot, is := cmp.Or(hooked(e.Fn, hookMethod), e.Fn).(*syntax.DotExpr); is && len(args.names) == 0 {
 		if simple := t.simpleMethod(dot, e.Args); simple != nil {
 			return simple
 		}
@@ -104,13 +101,15 @@ var simpleFunctions = map[starlark.Value]hook{
 	},
 }
 
-// simpleMethod calls one of the commonest methods without binding it, or is nil. Only dicts have get, and only lists append.
+// simpleMethod calls one of the commonest methods without binding it, or is nil. Only dicts have get, or pop with a default, and only lists append.
 func (t translator) simpleMethod(dot *syntax.DotExpr, args []syntax.Expr) expression {
 	switch {
 	case dot.Name.Name == "get" && len(args) == 1:
-		return t.get(t.expression(dot.X), t.expression(args[0]), t.optional(nil))
+		return t.lookUp((*starlark.Dict).Get, t.expression(dot.X), t.expression(args[0]), t.optional(nil))
 	case dot.Name.Name == "get" && len(args) == 2:
-		return t.get(t.expression(dot.X), t.expression(args[0]), t.expression(args[1]))
+		return t.lookUp((*starlark.Dict).Get, t.expression(dot.X), t.expression(args[0]), t.expression(args[1]))
+	case dot.Name.Name == "pop" && len(args) == 2:
+		return t.lookUp((*starlark.Dict).Delete, t.expression(dot.X), t.expression(args[0]), t.expression(args[1]))
 	case dot.Name.Name == "append" && len(args) == 1:
 		receiver, element := t.expression(dot.X), t.expression(args[0])
 		return func(f frame) starlark.Value {
@@ -121,11 +120,13 @@ func (t translator) simpleMethod(dot *syntax.DotExpr, args []syntax.Expr) expres
 			}
 			return nil
 		}
+	case len(args) == 1:
+		return t.textMethod(dot, args[0])
 	}
 	return nil
 }
 
-func (s *shortcut) get(receiver, key, otherwise expression) expression {
+func (s *shortcut) lookUp(find func(*starlark.Dict, starlark.Value) (starlark.Value, bool, error), receiver, key, otherwise expression) expression {
 	return func(f frame) starlark.Value {
 		dict, is := receiver(f).(*starlark.Dict)
 		if !is {
@@ -135,7 +136,7 @@ func (s *shortcut) get(receiver, key, otherwise expression) expression {
 		if fallback == nil || s.meter.key(k) != nil {
 			return nil
 		}
-		v, found, err := dict.Get(k)
+		v, found, err := find(dict, k)
 		if !found {
 			v = fallback
 		}
@@ -169,10 +170,13 @@ func isFunction(v starlark.Value) bool {
 	return is
 }
 
-// attribute is x.name. It is nil, or an error, if there is none.
-func attribute(x starlark.Value, name string) (starlark.Value, error) {
-	if owner, has := x.(starlark.HasAttrs); has {
-		return owner.Attr(name)
+// attribute is x.name.
+func (t translator) attribute(e *syntax.DotExpr) expression {
+	s, operand, name := t.shortcut, t.expression(e.X), e.Name.Name
+	return func(f frame) starlark.Value {
+		if owner, has := operand(f).(starlark.HasAttrs); has {
+			return s.check(owner.Attr(name))
+		}
+		return nil
 	}
-	return nil, errGaveUp
 }

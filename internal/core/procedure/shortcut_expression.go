@@ -32,7 +32,7 @@ func (t translator) expression(expr syntax.Expr) expression {
 	case *syntax.SliceExpr:
 		return t.slice(e)
 	case *syntax.DotExpr:
-		return t.apply(e.X, func(x starlark.Value) (starlark.Value, error) { return attribute(x, e.Name.Name) })
+		return t.attribute(e)
 	case *syntax.CallExpr:
 		return t.callOf(e)
 	case *syntax.ListExpr:
@@ -147,6 +147,9 @@ func (t translator) unary(e *syntax.UnaryExpr) expression {
 
 // binary is an operator that needs no hook.
 func (t translator) binary(e *syntax.BinaryExpr) expression {
+	if text, is := literalText(e.Y); is && (e.Op == syntax.EQL || e.Op == syntax.NEQ) {
+		return t.equalsText(e.X, text, e.Op == syntax.EQL)
+	}
 	if e.Op != syntax.AND && e.Op != syntax.OR {
 		return t.operator(e.Op, e.X, e.Y, unmetered)
 	}
@@ -167,18 +170,28 @@ func unmetered(op syntax.Token, x, y starlark.Value) (starlark.Value, error) {
 	return starlark.Binary(op, x, y)
 }
 
-func (t translator) operator(op syntax.Token, l, r syntax.Expr, general func(op syntax.Token, x, y starlark.Value) (starlark.Value, error)) expression {
+// operation applies any binary operator.
+type operation func(op syntax.Token, x, y starlark.Value) (starlark.Value, error)
+
+func (t translator) operator(op syntax.Token, l, r syntax.Expr, general operation) expression {
 	s, left, right := t.shortcut, t.expression(l), t.expression(r)
 	return func(f frame) starlark.Value {
-		x, y := both(f, left, right)
-		if y == nil {
-			return nil
+		if x := left(f); x != nil {
+			return s.operate(op, x, right(f), general)
 		}
-		if z := onSmallInts(op, x, y); z != nil {
-			return z
-		}
-		return s.check(general(op, x, y))
+		return nil
 	}
+}
+
+// operate takes nil for y if the call has stopped.
+func (s *shortcut) operate(op syntax.Token, x, y starlark.Value, general operation) starlark.Value {
+	if y == nil {
+		return nil
+	}
+	if z := onSmallInts(op, x, y); z != nil {
+		return z
+	}
+	return s.check(general(op, x, y))
 }
 
 // smallInt returns an integer of at most 32 bits.
@@ -210,6 +223,8 @@ func onSmallInts(op syntax.Token, x, y starlark.Value) starlark.Value {
 		return starlark.Bool(a == b)
 	case syntax.LT:
 		return starlark.Bool(a < b)
+	case syntax.LE:
+		return starlark.Bool(a <= b)
 	case syntax.GT:
 		return starlark.Bool(a > b)
 	default:
@@ -219,6 +234,9 @@ func onSmallInts(op syntax.Token, x, y starlark.Value) starlark.Value {
 
 // index is x[y], which is also how hooks are written.
 func (t translator) index(e *syntax.IndexExpr) expression {
+	if operands := terms(e); len(operands) > 2 {
+		return t.sum(operands)
+	}
 	if inner, is := e.X.(*syntax.IndexExpr); is {
 		for _, op := range meteredOperators {
 			if isNamed(inner.X, operatorHook(op)) {
@@ -230,10 +248,10 @@ func (t translator) index(e *syntax.IndexExpr) expression {
 	switch {
 	case isNamed(e.X, hookRecord):
 		return t.record(e.Y.(*syntax.TupleExpr).List)
-	case isNamed(e.X, hookKey) && shortString(e.Y):
-		return t.literalKey(e.Y, h)
 	case isHook:
 		return t.apply(e.Y, h)
+	case shortString(hooked(e.Y, hookKey)):
+		return t.field(e.X, hooked(e.Y, hookKey))
 	}
 	container, key := t.expression(e.X), t.expression(e.Y)
 	return func(f frame) starlark.Value {
@@ -247,17 +265,6 @@ func (t translator) index(e *syntax.IndexExpr) expression {
 func isNamed(e syntax.Expr, name string) bool {
 	id, is := e.(*syntax.Ident)
 	return is && id.Name == name
-}
-
-// literalKey needs no hook while no dict can have a long chain.
-func (t translator) literalKey(literal syntax.Expr, h hook) expression {
-	meter, key, metered := t.meter, t.constant(literal), t.apply(literal, h)
-	return func(f frame) starlark.Value {
-		if meter.widest < probesPerStep {
-			return key
-		}
-		return metered(f)
-	}
 }
 
 // element is x[y], or nil if there is none.
@@ -300,19 +307,30 @@ func (t translator) slice(e *syntax.SliceExpr) expression {
 	if e.Step != nil {
 		return giveUp
 	}
-	sequence, low, high := t.expression(e.X), t.optional(e.Lo), t.optional(e.Hi)
+	bounds := t.sliceBounds(e)
 	return func(f frame) starlark.Value {
+		if x, from, to := bounds(f); x != nil {
+			return x.Slice(from, to, 1)
+		}
+		return nil
+	}
+}
+
+// sliceBounds evaluates the parts of a slice without a step. The sequence is nil if the call has stopped.
+func (t translator) sliceBounds(e *syntax.SliceExpr) func(frame) (x starlark.Sliceable, from, to int) {
+	sequence, low, high := t.expression(e.X), t.optional(e.Lo), t.optional(e.Hi)
+	return func(f frame) (starlark.Sliceable, int, int) {
 		x, is := sequence(f).(starlark.Sliceable)
 		if !is {
-			return nil
+			return nil, 0, 0
 		}
 		lo, hi := both(f, low, high)
 		from, isFrom := boundOf(lo, 0, x.Len())
 		to, isTo := boundOf(hi, x.Len(), x.Len())
 		if !isFrom || !isTo {
-			return nil
+			return nil, 0, 0
 		}
-		return x.Slice(from, max(from, to), 1)
+		return x, from, max(from, to)
 	}
 }
 
