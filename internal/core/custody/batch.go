@@ -49,10 +49,8 @@ func (s *spares) keep(b *batch) {
 	}
 }
 
-// thin drops the spares that have not been needed lately, so that a burst's large batches do not stay for good.
-func (s *spares) thin(now time.Duration) {
-	*s = slices.DeleteFunc(*s, func(b *batch) bool { return now-b.latest > time.Second || cap(b.changes) > 256+16*len(b.changes) })
-}
+// thin drops the spare that has been unused for longest, so that a burst's large batches do not stay for good.
+func (s *spares) thin() { *s = slices.Delete(*s, 0, min(1, len(*s))) }
 
 // take returns an empty batch.
 func (s *spares) take() *batch {

@@ -13,10 +13,13 @@ import (
 // hashedForwards is a few seconds' worth on the busiest shelf, and takes about a millisecond to copy.
 const hashedForwards = 64 << 10
 
+// hashedMigrations is about as many as a busy shelf has for objects that have left for good.
+const hashedMigrations = 850
+
 // Forwards map the keys of objects that have left to where they went. The zero value is empty.
 //
-// A busy shelf makes and drops one for every move, so the first hashedForwards are in a hash table. One whose buckets
-// are out of reach may have any number, so the rest are in a tree, which costs nothing to copy. No key is in both.
+// A shelf that retires has one for nearly every object that it had, so they are in a tree, which costs nothing to copy.
+// But a busy shelf makes and drops one for every move, so the first are in a hash table. No key is in both.
 type Forwards struct {
 	hashed map[object.Key]object.Place
 	most   int // that hashed has had
@@ -53,8 +56,13 @@ func (f *Forwards) Clone() Forwards {
 	return Forwards{hashed: maps.Clone(f.hashed), most: f.most, rest: *f.rest.Copy()}
 }
 
-func (f *Forwards) set(key object.Key, place object.Place) {
-	if len(f.hashed) >= hashedForwards {
+func (f *Forwards) set(key object.Key, place object.Place) { f.put(key, place, hashedMigrations) }
+
+// setVisitor is set for an object that was only lent to the shelf.
+func (f *Forwards) setVisitor(key object.Key, place object.Place) { f.put(key, place, hashedForwards) }
+
+func (f *Forwards) put(key object.Key, place object.Place, mostHashed int) {
+	if len(f.hashed) >= mostHashed {
 		delete(f.hashed, key)
 		f.rest.Set(key, place)
 		return

@@ -18,7 +18,11 @@ func TestForwardsAreOneOrderedMapHoweverManyTheyAre(t *testing.T) {
 			key := object.Key(strconv.Itoa(random.IntN(2 * hashedForwards)))
 			if random.Float64() < setShare {
 				model[key] = object.Place{Shelf: 1, Moves: object.Moves(n)}
-				f.set(key, model[key])
+				if n%8 == 0 {
+					f.set(key, model[key])
+				} else {
+					f.setVisitor(key, model[key])
+				}
 			} else {
 				delete(model, key)
 				f.delete(key)
@@ -49,7 +53,7 @@ func BenchmarkForwardsOfVisits(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		key := keys[(i+kept)%len(keys)]
 		f.delete(key)
-		f.set(key, object.Place{Shelf: 1})
+		f.setVisitor(key, object.Place{Shelf: 1})
 		f.Get(keys[i%len(keys)])
 		f.delete(keys[i%len(keys)])
 	}
