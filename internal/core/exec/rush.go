@@ -40,9 +40,12 @@ func (s *Shelf) rush() *wire.Rush {
 }
 
 // Swamped reports whether the shelf is in a rush with so many operations that their procedures should leave the core's thread.
-func (x *Executor) Swamped() bool { return x.shelf.rushesWith(swampedFrom) }
+// A queue shows that fewer are enough on this machine.
+func (x *Executor) Swamped() bool {
+	return x.shelf.rushesWith(swampedFrom) || x.shelf.Env.Backlogged && x.shelf.rushesWith(swampedFrom/4)
+}
 
-// NearlySwamped is for a leader that may be too new to have measured all of its load.
+// NearlySwamped stays true through the dip of a failover.
 func (x *Executor) NearlySwamped() bool { return x.shelf.rushesWith(swampedFrom / 2) }
 
 func (s *Shelf) rushesWith(operations int) bool {

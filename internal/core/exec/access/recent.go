@@ -12,6 +12,7 @@ import (
 type RecentWrites struct {
 	writes [512]write // a ring
 	next   int
+	rate   meter
 }
 
 type write struct {
@@ -23,11 +24,14 @@ type write struct {
 func (t *RecentWrites) Wrote(key object.Key, now time.Duration) {
 	t.writes[t.next] = write{key, now}
 	t.next = (t.next + 1) % len(t.writes)
+	t.rate.count(1, now)
 }
 
 // Inherit counts the last of the recent writes as present demand, for the objects that are still held.
+// Their rate stands in for the shelf's load, so that a rush goes on with the new leader's first answer.
 func (s *Stats) Inherit(t *RecentWrites, held func(object.Key) bool, now time.Duration) {
 	last := t.writes[(t.next+len(t.writes)-1)%len(t.writes)].at
+	s.work, s.rush.demand = t.rate, t.rate
 	for _, w := range t.writes {
 		if last-w.at < rateMemory && now-w.at < 4*rateMemory && held(w.key) {
 			s.Call(w.key, s.region, 0, now)
