@@ -1,0 +1,115 @@
+package story_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+const expirySource = `
+def hold(objects, args, ctx):
+    ctx.later(1, "holds.expire", write=[objects[0].key, args])
+
+def expire(objects, args, ctx):
+    objects[1].value += 1
+`
+
+// swamped is a block whose holder has many operations on it. They are transactions, so no helper runs them.
+type swamped struct {
+	*story.Stage
+	block, cart object.Key
+	crowdAt     string
+	over        bool
+}
+
+func runSwamped(t *testing.T, play func(s *swamped)) {
+	t.Helper()
+	story.RunLowered(t, sim.Thresholds{Power: 0.45, Share: 1}, func(stage *story.Stage) {
+		s := &swamped{Stage: stage, block: stage.Create(venue), cart: stage.Create(shopper), crowdAt: venue}
+		s.Deploy("osaka-1", "holds", expirySource)
+		prices := s.Create(venue)
+		var crowd func()
+		crowd = func() {
+			s.Submit(s.crowdAt, &object.Operation{ID: s.NewID(), Keys: []object.Key{s.block, prices}, Txn: &object.Txn{}})
+			if !s.over {
+				s.After(8*time.Millisecond, crowd)
+			}
+		}
+		crowd()
+		s.Advance(4 * time.Second)
+		s.Expect(shopper, s.block, "0") // so that proxy knows it to be hot
+		play(s)
+	})
+}
+
+func (s *swamped) hold() {
+	block, _ := json.Marshal(s.block)
+	s.Succeeded(s.Do(shopper, s.Call("holds", "hold", []object.Key{s.cart}, nil, block)))
+}
+
+func expiries(l story.Sent[*wire.OpRequest]) bool {
+	return l.To.Name == venue && l.Message.Op.RunsFollowUp()
+}
+
+func TestASwampedHoldersHelperRunsAnExpiry(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		s.hold()
+		s.Advance(2 * time.Second)
+		s.Expect(shopper, s.block, "1")
+		if helped := s.Machine(venue).Core().Stats().Speculated; helped != 1 {
+			t.Errorf("the helper has run %d calls", helped)
+		}
+	})
+}
+
+func TestAnExpiryInARushIsToldNoUncheckedTime(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		request := story.Intercept(s.Stage, expiries)
+		s.hold()
+		s.Await("the expiry", request.Any)
+		request.End()
+		s.over = true
+		s.Advance(100 * time.Millisecond)
+		s.Depose(venue)
+		before := s.Machine(venue).Core().Stats().Runs
+		request.Deliver(s.Stage)
+		if s.Advance(300 * time.Millisecond); s.Machine(venue).Core().Stats().Runs != before {
+			t.Error("it has run, though no voter has answered since it came")
+		}
+	})
+}
+
+func TestAVisitorWhoseRequestIsLostGoesHome(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		story.Intercept(s.Stage, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == venue && l.Message.Op.Writes == 2 })
+		back := story.Watch(s.Stage, func(l story.Sent[*wire.Parcel]) bool {
+			return l.Message.Parcel.Giver == s.Shelf(venue) && story.Carries(s.cart)(l)
+		})
+		s.Submit(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil))
+		if s.Advance(750 * time.Millisecond); !back.Any() {
+			t.Error("the cart is still away")
+		}
+	})
+}
+
+func TestAStandInKeepsItsShelfUntilTheRushIsOver(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		s.crowdAt = "osaka-1"
+		end := s.Depose(venue)
+		s.Advance(3 * time.Second)
+		end()
+		s.Advance(15 * time.Second)
+		isHome := func() bool { return s.Machine(venue).Core().Stats().Shelves > 0 }
+		if isHome() {
+			t.Fatal("the shelf has gone home in the rush")
+		}
+		s.over = true
+		s.Advance(5 * time.Second)
+		s.Await("the shelf's return", isHome)
+	})
+}
