@@ -232,7 +232,7 @@ func TestAStarvedProxyTurnsClientsAwayOnceItFallsBehind(t *testing.T) {
 		}
 		victim.SetSendDelay(time.Second) // to itself, that looks like a backlog in its sockets
 		stutter(s, victim)
-		if victim.Core().Stats().Ready {
+		if victim.Core().Stats().Ready || !victim.Diverts() {
 			t.Fatal("it still takes clients")
 		}
 		victim.SetSendDelay(0)
