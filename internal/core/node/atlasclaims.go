@@ -6,7 +6,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// turnTime is how long a proxy that has answered one recovery of the atlas answers no other, so that they do not outbid each other for ever.
+// turnTime is how long a proxy that has answered one recovery of the atlas answers none at a younger proxy,
+// so that they do not outbid each other for ever. First come, first served would leave two that begin together with half of the answers each.
 const turnTime = 2 * time.Second
 
 // atlasClaims keeps two recoveries of the atlas from beginning the same generation. Both need most of the roll, so some
@@ -19,7 +20,7 @@ type atlasClaims struct {
 
 // take notes a claim, unless it is another recovery's turn.
 func (c *atlasClaims) take(from object.ProxyID, generation uint32, now time.Duration) bool {
-	if from != c.last && now-c.lastAt < turnTime {
+	if from > c.last && now-c.lastAt < turnTime {
 		return false
 	}
 	if c.by == nil {
