@@ -119,7 +119,7 @@ func addSettingsFlags(flags *pflag.FlagSet, s *atlas.Settings) {
 	flags.IntVar(&s.Replicas, "replicas", s.Replicas, "voters for each shelf: 3, 5 or 7")
 	flags.BoolVar(&s.FarVoter, "far-voter", s.FarVoter, "put one voter of each shelf far away: faster operations between regions, but slower commits after a region is lost")
 	flags.DurationVar(&s.Receipts, "receipts", s.Receipts, "how long a retry gets its first outcome again")
-	flags.DurationVar(&s.ReplaceAfter, "replace-after", s.ReplaceAfter, "how long a proxy may be silent before its replicas are rebuilt elsewhere; a fifth of it (at least 2s) within its region")
+	flags.DurationVar(&s.ReplaceAfter, "replace-after", s.ReplaceAfter, "how long a proxy may be silent before its replicas are rebuilt elsewhere; those that a neighbour can take go up to 9s sooner")
 	flags.DurationVar(&s.RetireAfter, "retire-after", s.RetireAfter, "how long the shelf of a proxy that is silent or has left waits for a new proxy, before its objects move to another shelf")
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -116,6 +117,93 @@ func TestCrashesFourSecondsApartDoNotAddUp(t *testing.T) {
 		s.Advance(4 * time.Second)
 	}
 	s.MustPut(voters[4].Name, key, "1")
+}
+
+// killInTurn kills two of a shelf's voters, and after a while a third. The second voter leads the atlas.
+func killInTurn(t *testing.T, first, second int, apart time.Duration) {
+	t.Parallel()
+	s := story.Sized(t, 4, 4)
+	key := s.Create("osaka-2")
+	voters := votersOf(s, s.Shelf("osaka-2"))
+	voters[first].Crash()
+	voters[second].Crash()
+	const redial = 100 * time.Millisecond
+	for range apart / redial {
+		voters[first].RaiseSuspicion()
+		voters[second].RaiseSuspicion()
+		s.Advance(redial)
+	}
+	voters[4].Kill()
+	s.MustPut(voters[0].Name, key, "1")
+}
+
+func TestKillsTwoSecondsApartDoNotAddUp(t *testing.T) { killInTurn(t, 2, 3, 2*time.Second) }
+
+func TestANewControllerAwaitsNoReportFromAClosedPort(t *testing.T) {
+	killInTurn(t, 1, 2, 3*time.Second)
+}
+
+func TestTheAtlasReplacesADeadVoterAsSoonAsAShelfDoes(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		dead := atlasVoters(s)[1]
+		dead.Crash()
+		s.Advance(4 * time.Second)
+		if slices.Contains(atlasVoters(s), dead) {
+			t.Error("it is still a voter")
+		}
+	})
+}
+
+func TestAFalseSignOfDeathLeavesTheHolderItsShelf(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		s.Machine("osaka-2").RaiseSuspicion()
+		s.Advance(100 * time.Millisecond)
+		s.MustPut("osaka-3", key, "1")
+		s.Advance(5 * time.Second)
+		s.MustSettle()
+		if led := s.Machine("osaka-2").Core().Stats().Shelves; led != 1 {
+			t.Errorf("it leads %d shelves", led)
+		}
+	})
+}
+
+func TestNobodyWaitsOutTheLeaseOfAnIdleHolderWhosePortIsClosed(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		s.Advance(2 * time.Second)
+		began := s.Now()
+		s.Machine("osaka-2").Kill()
+		if s.MustPut("osaka-3", key, "1"); s.Now()-began > 300*time.Millisecond {
+			t.Errorf("a write took %v", s.Now()-began)
+		}
+	})
+}
+
+// The cart's take has committed, but the holder dies before it gets to the request.
+func TestANewLeaderKeepsALentObjectForItsRequest(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
+		s.Advance(2 * time.Second)
+		before := s.Moves(cart)
+		held := story.Intercept(s, func(l story.Sent[wire.Message]) bool {
+			m := l.Message
+			if relay, relayed := m.(*wire.Relay); relayed {
+				m, _ = relay.Open()
+			}
+			_, isRequest := m.(*wire.OpRequest)
+			return isRequest && l.To.Name == "osaka-2"
+		})
+		call := s.Submit("frankfurt-2", s.Write(map[object.Key]string{cart: "1", block: "1"}))
+		s.Await("the request", held.Any)
+		s.Advance(150 * time.Millisecond)
+		s.Machine("osaka-2").Kill()
+		s.Finish(call)
+		s.Advance(time.Second)
+		if moves := s.Moves(cart) - before; moves != 2 {
+			t.Errorf("the cart moved %d times", moves)
+		}
+	})
 }
 
 // plansStay fails if any shelf gets other voters within some time.

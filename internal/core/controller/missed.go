@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,12 +14,26 @@ import (
 // the network's, or the controller's own, and that a whole region's replicas are dear to copy.
 //
 // Neither applies to a proxy that is silent while its neighbours and most others report. So that silence is measured by their
-// reports, and not by the controller's clock. Such a proxy is missed, and a neighbour takes its place in each shelf
-// whose leader misses it too. No region's share of the voters changes by that. All else waits until the proxy is absent.
+// reports, and not by the controller's clock. It begins when the proxy's own report is overdue, or when another finds its port closed.
+// Such a proxy is missed, and another takes its place in each group whose leader misses it too. In a shelf that is a
+// neighbour, so no region's share of the voters changes. All else waits until the proxy is absent.
 
-// missedAfter keeps its ratio to the operator's setting, so that a long one still lets a slow restart pass without copies.
+// missedAfter is the time in which most proxies report. What the operator has added to ReplaceAfter lets a restart pass without copies.
 func missedAfter(settings atlas.Settings) time.Duration {
-	return max(settings.ReplaceAfter/5, 2*ReportEvery)
+	return max(settings.ReplaceAfter-atlas.DefaultSettings().ReplaceAfter, ReportEvery/2)
+}
+
+func (n *news) hearRefusals(ids []object.ProxyID) {
+	for _, id := range ids {
+		if n.env.View.Proxy(id) != nil {
+			n.proxy(id).refusedAt = cmp.Or(n.proxy(id).refusedAt, n.env.Now)
+		}
+	}
+}
+
+func (p *proxyNews) silentFrom() time.Duration {
+	overdue := p.heard + ReportEvery*3/2
+	return min(cmp.Or(p.refusedAt, overdue), overdue)
 }
 
 // missed lists the proxies that are silent while their regions are not, and that are not absent yet.
@@ -31,8 +46,8 @@ func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
 	}
 	for i := range a.Proxies {
 		p := &a.Proxies[i]
-		missedAt := n.proxy(p.ID).heard + missedAfter(a.Settings)
-		if p.State <= atlas.Down && regionHeard[p.Region] > missedAt && n.mostHeardSince(a, missedAt-ReportEvery/2) {
+		from := n.proxy(p.ID).silentFrom()
+		if p.State <= atlas.Down && regionHeard[p.Region] > from+missedAfter(a.Settings) && n.mostHeardSince(a, from) {
 			ids = append(ids, p.ID)
 		}
 	}
@@ -44,15 +59,18 @@ func (n *news) mostHeardSince(a *atlas.Atlas, since time.Duration) bool {
 	return a.MostProxies(func(p *atlas.Proxy) bool { return n.proxy(p.ID).heard > since })
 }
 
-// servesWithout reports whether a shelf's leader misses a voter too, and has a quorum that can take in another.
-func (n *news) servesWithout(s *atlas.Shelf, id object.ProxyID) bool {
-	report := n.shelf(s.ID)
-	return !slices.Contains(report.Healthy, id) && len(report.Healthy) > len(report.Voters)/2
+// misses reports whether a voter is missed, by its group's leader too, and that has a quorum which can take in another.
+func (l *layout) misses(group object.ShelfID, id object.ProxyID) bool {
+	if !slices.Contains(l.missed, id) {
+		return false
+	}
+	health := l.health(group)
+	return !slices.Contains(health.Healthy, id) && len(health.Healthy) > len(health.Voters)/2
 }
 
-// doWithoutMissed gives the proxies that are missed no further votes, and frees their places for neighbours.
-func (l *layout) doWithoutMissed(n *news) {
-	l.missed, l.servesWithout = n.missed(l.atlas), n.servesWithout
+// doWithout gives the proxies that are missed no further votes, and frees their places for neighbours.
+func (l *layout) doWithout(missed []object.ProxyID) {
+	l.missed = missed
 	for _, id := range l.missed {
 		region := l.atlas.Proxy(id).Region
 		l.proxies[region] = leftOut(l.proxies[region], l.missed)
@@ -68,7 +86,7 @@ func (l *layout) staying(s *atlas.Shelf) (staying, relieved []object.ProxyID) {
 		neighbours := l.proxies[voter.Region]
 		switch {
 		case voter.State > atlas.Down:
-		case slices.Contains(l.missed, id) && l.servesWithout(s, id) && slices.ContainsFunc(neighbours, free):
+		case l.misses(s.ID, id) && slices.ContainsFunc(neighbours, free):
 			taken = append(taken, neighbours[slices.IndexFunc(neighbours, free)])
 			relieved = append(relieved, id)
 		default:

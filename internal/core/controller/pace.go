@@ -19,11 +19,12 @@ const maxIncoming = 2
 //   - A change that cannot finish, for want of a leader or a voter, holds up no other.
 type movePacer struct {
 	*plan
+	missed   []object.ProxyID
 	incoming map[object.ProxyID]int
 }
 
-func newMovePacer(p *plan) *movePacer {
-	m := &movePacer{plan: p, incoming: map[object.ProxyID]int{}}
+func newMovePacer(p *plan, missed []object.ProxyID) *movePacer {
+	m := &movePacer{plan: p, missed: missed, incoming: map[object.ProxyID]int{}}
 	for i := range p.next.Shelves {
 		if s := &p.next.Shelves[i]; !s.Ended() && p.news.led(s.ID) && !slices.ContainsFunc(s.Voters, m.silent) {
 			m.count(leftOut(slices.Clone(s.Voters), s.Constant))
@@ -32,7 +33,9 @@ func newMovePacer(p *plan) *movePacer {
 	return m
 }
 
-func (m *movePacer) silent(id object.ProxyID) bool { return !m.news.answers(m.next.Proxy(id)) }
+func (m *movePacer) silent(id object.ProxyID) bool {
+	return slices.Contains(m.missed, id) || !m.news.answers(m.next.Proxy(id))
+}
 
 func (m *movePacer) count(newcomers []object.ProxyID) {
 	for _, id := range newcomers {

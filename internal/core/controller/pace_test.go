@@ -20,7 +20,7 @@ func (f *fixture) moveAll(reporting ...object.ProxyID) (moved int) {
 		f.news.hear(&atlas.Report{Proxy: id, Shelves: []atlas.ShelfReport{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}})
 	}
 	f.agree(func(p *plan) {
-		voters := voterPlanner{plan: p, pace: newMovePacer(p)}
+		voters := voterPlanner{plan: p, pace: newMovePacer(p, nil)}
 		for i := range p.next.Shelves {
 			voters.assign(&p.next.Shelves[i], []object.ProxyID{1, 3, 6})
 			if slices.Contains(p.next.Shelves[i].Voters, 6) {

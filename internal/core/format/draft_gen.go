@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "3dc86757d7313afb"
+const goldenDigest = "547dc8f5b42c9bc2"

@@ -14,7 +14,7 @@ import (
 // if the leader has lately been irregular. An idle leader's beat is heartbeatEvery, and so is any leader's for a second
 // after an election. A cause that fells one leader after another therefore gets one quick election, and then only slow ones.
 //
-// A shorter beat shortens the lease, so it is only for groups on whose lease nothing rests: see Leased.
+// A shorter beat shortens the lease, so it is only for groups on whose lease nothing rests: see LoosenLeases.
 
 const (
 	// shortestBeat leaves room for a collection of garbage, or for a packet that is sent twice within a continent.
@@ -33,7 +33,7 @@ type pulse struct {
 }
 
 // NoteWork takes how much the proxy has done so far, and has a leader beat once for each perBeat of that.
-// Its own delay counts too, since load alone must not cause an election.
+// A beat is never less than a few of its own delays, since load alone must not cause an election.
 func (g *Group) NoteWork(done uint64, perBeat int) {
 	if g.lead == nil || g.host.Now-g.lead.pulse.windowAt < beatWindow {
 		return
@@ -42,7 +42,7 @@ func (g *Group) NoteWork(done uint64, perBeat int) {
 	if p.windowAt != 0 {
 		worthwhile := (g.host.Now - p.windowAt) * time.Duration(perBeat) / time.Duration(max(done-p.before, 1))
 		// Followers go by the old beat until the next message, and would take more than two of those for silence.
-		p.beat = min(max(worthwhile, shortestBeat+g.host.Delay), 2*p.beat, heartbeatEvery)
+		p.beat = min(max(worthwhile, shortestBeat, 3*g.host.Delay), 2*p.beat, heartbeatEvery)
 	}
 	p.windowAt, p.before = g.host.Now, done
 }

@@ -20,7 +20,7 @@ type rollCall struct {
 // callRoll tells the other voters that this one is there, once its leader's lease has run out.
 func (g *Group) callRoll() {
 	now := g.host.Now
-	if g.promise.runs(now) || g.promise.to == 0 || now-g.rollCall.sentAt < heartbeatEvery || !g.config.votes(g.host.Self) {
+	if g.promiseRuns() || g.promise.to == 0 || now-g.rollCall.sentAt < heartbeatEvery || !g.config.votes(g.host.Self) {
 		return
 	}
 	g.rollCall.sentAt = now

@@ -158,6 +158,7 @@ func (g *Group) startOver() {
 	must(g.machine.Restore(&Snapshot{}))
 	empty, err := Open(g.host, Saved{Group: g.id, Vote: vote}, g.machine)
 	must(err)
+	empty.looseLeases = g.looseLeases
 	*g = *empty
 	g.log.group = g
 }
