@@ -297,23 +297,36 @@ func TestAWholeConsoleFileLeavesAProxyToItsClients(t *testing.T) {
 
 // Each connection is reset as soon as it is made.
 func TestSilentConnectionsLeaveAProxyToItsClients(t *testing.T) {
-	withstandsOn(t, 2, 0.5, false, func(ctx context.Context, victim floodTarget) int64 {
-		var sent atomic.Int64
-		var senders sync.WaitGroup
-		for range 64 {
-			senders.Go(func() {
-				for ctx.Err() == nil {
-					if conn, err := stranger.DialContext(ctx, "tcp", victim.clients); err == nil {
-						_ = conn.(*net.TCPConn).SetLinger(0)
-						_ = conn.Close()
-						sent.Add(1)
-					}
+	withstandsOn(t, 2, 0.5, false, resetConnections)
+}
+
+func resetConnections(ctx context.Context, victim floodTarget) int64 {
+	var sent atomic.Int64
+	var senders sync.WaitGroup
+	for range 64 {
+		senders.Go(func() {
+			for ctx.Err() == nil {
+				if conn, err := stranger.DialContext(ctx, "tcp", victim.clients); err == nil {
+					_ = conn.(*net.TCPConn).SetLinger(0)
+					_ = conn.Close()
+					sent.Add(1)
 				}
-			})
-		}
-		senders.Wait()
-		return sent.Load()
-	})
+			}
+		})
+	}
+	senders.Wait()
+	return sent.Load()
+}
+
+// The three floods of new connections again, on the machine that a record sale's proxies have.
+func TestNewConnectionsGetTwoCoresOfFour(t *testing.T) {
+	for _, curve := range []tls.CurveID{tls.CurveP521, tls.X25519} {
+		t.Run(curve.String(), func(t *testing.T) {
+			hello := clientHello(t, curve)
+			withstandsOn(t, 4, 2, true, func(ctx context.Context, victim floodTarget) int64 { return repeatHello(ctx, victim.clients, hello) })
+		})
+	}
+	t.Run("silent", func(t *testing.T) { withstandsOn(t, 4, 2, false, resetConnections) })
 }
 
 // corkedConn lets many TLS records share a packet.
