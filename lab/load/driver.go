@@ -39,7 +39,8 @@ type Interruptible interface {
 	System
 	// AttemptUntil is Attempt, but returns soon after the context has ended. An
 	// attempt that is overdue will probably hang, and should yield to others.
-	AttemptUntil(ctx context.Context, address string, op *workload.Op, overdue bool) Reply
+	// Once it has a connection, it tells sending how long it stood in line for that while its proxy was not silent.
+	AttemptUntil(ctx context.Context, address string, op *workload.Op, overdue bool, sending func(queued time.Duration)) Reply
 }
 
 // Reply is the answer to one attempt. A broken connection is object.TimedOut,
@@ -47,8 +48,6 @@ type Interruptible interface {
 type Reply struct {
 	object.Outcome
 	RetryAfter time.Duration
-	// Queued is how long the attempt stood in line for the connection that it used, while its proxy was not silent.
-	Queued time.Duration
 	// Holder, unless it is empty, is the address to which requests for the same objects should go.
 	Holder string
 }

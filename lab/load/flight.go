@@ -42,6 +42,7 @@ type flight struct {
 	target *endpoint // of the newest attempt
 	turns  int       // times that it turned to another proxy
 	stay   bool      // the next attempt goes to target again
+	failed bool      // some attempt has, since the newest was opened
 	// notBefore honours Retry-After.
 	notBefore           time.Duration
 	left                time.Duration // when the first attempt did
@@ -94,7 +95,7 @@ func (f *flight) aim(now time.Duration) *try {
 		f.turns++
 		f.target = f.routes.turn(f.op.Region, f.turns, f.target, now)
 	}
-	f.stay = false
+	f.stay, f.failed = false, false
 	f.attempts++
 	t := &try{to: f.target, ready: now}
 	if f.attempts > 1 {
@@ -146,24 +147,26 @@ func (f *flight) depart(t *try, waited bool) {
 		ctx, t.interrupt = context.WithCancel(ctx)
 	}
 	t.departed = true
-	t.left = now
+	t.sent = t.interrupt == nil
+	t.left.Store(int64(now))
 	f.mu.Unlock()
 
 	reply := Reply{Outcome: object.Outcome{Status: object.Unavailable}}
 	if !needless {
-		reply = f.send(ctx, t.to, t.overdue)
+		reply = f.send(ctx, t)
 	}
 	f.hear(t, reply, ctx.Err() != nil && !reply.Status.Ran())
 }
 
-func (f *flight) send(ctx context.Context, to *endpoint, overdue bool) (reply Reply) {
+func (f *flight) send(ctx context.Context, t *try) (reply Reply) {
+	to := t.to
 	var oneWay time.Duration
 	if f.config.Delays {
 		oneWay = world.RTT(f.op.Region, to.region) / 2
 	}
 	time.Sleep(oneWay)
 	if system, ok := f.config.System.(Interruptible); ok {
-		reply = system.AttemptUntil(ctx, to.address, f.op, overdue)
+		reply = system.AttemptUntil(ctx, to.address, f.op, t.overdue, func(queued time.Duration) { f.sending(t, queued) })
 	} else {
 		reply = f.config.System.Attempt(to.address, f.op)
 	}
@@ -177,16 +180,24 @@ func (f *flight) send(ctx context.Context, to *endpoint, overdue bool) (reply Re
 	return reply
 }
 
+func (f *flight) sending(t *try, queued time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t.sent = true
+	t.left.Add(int64(queued))
+	f.heldBack = f.heldBack || queued > retryPause
+}
+
 func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 	now := f.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	t.share.release(t)
 	f.open = slices.DeleteFunc(f.open, func(other *try) bool { return other == t })
-	f.longest = max(f.longest, now-t.left-reply.Queued)
+	f.longest = max(f.longest, now-t.leftAt())
 	f.record.Answer(reply.Outcome, now)
 	f.unsure = f.unsure || !reply.Status.Refused()
-	f.heldBack = f.heldBack || interrupted || reply.Queued > retryPause
+	f.heldBack = f.heldBack || interrupted
 	switch {
 	case interrupted: // no failure of the proxy's, so the next attempt comes no sooner
 		f.interrupted.Add(1)
@@ -204,7 +215,7 @@ func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 // fail sets the time of the next attempt. A 429 is about the objects and not the
 // proxy, so the shopper stays.
 func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
-	f.detail = reply.Detail
+	f.detail, f.failed = reply.Detail, true
 	f.recorder.add(func() { f.noteFailure(reply.Outcome) })
 	if reply.Status == object.Overloaded {
 		f.throttled++
@@ -247,6 +258,8 @@ func (f *flight) next(now time.Duration) *try {
 		f.wakeAt(f.notBefore, now)
 	case f.queued() > 0: // its departure sets the timer again
 		f.wakeAt(f.due+f.rules.Timeout, now)
+	case !f.failed && now < f.copyAt():
+		f.wakeAt(f.copyAt(), now)
 	case len(f.open) >= maxOpen || len(f.open) > 0 && f.rules.loyal:
 		f.wakeAt(now+f.rules.Silence, now)
 		f.supersede()
@@ -259,6 +272,14 @@ func (f *flight) next(now time.Duration) *try {
 		return f.aim(now)
 	}
 	return nil
+}
+
+// copyAt is when the newest attempt will have met with enough silence.
+func (f *flight) copyAt() time.Duration {
+	if len(f.open) == 0 {
+		return 0
+	}
+	return f.open[len(f.open)-1].silentSince() + f.rules.Silence
 }
 
 func (f *flight) giveUp(now time.Duration) {
@@ -277,7 +298,7 @@ func (f *flight) end(how ending) {
 	for _, t := range f.open {
 		f.heldBack = f.heldBack || !t.departed && how.at-t.ready > retryPause
 		if t.departed {
-			f.longest = max(f.longest, how.at-t.left)
+			f.longest = max(f.longest, how.at-t.leftAt())
 		}
 	}
 	f.ended(f, how)

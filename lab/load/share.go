@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,15 +25,30 @@ type try struct {
 	share   *share
 	gated   bool // it has one of share.gate's slots
 
+	// left is when it departed, plus any time for which the generator has since kept it from a connection.
+	left atomic.Int64
+
 	// These are written under flight.mu.
 	departed   bool
-	left       time.Duration
+	sent       bool               // it has its connection
 	interrupt  context.CancelFunc // nil if it cannot be interrupted
 	superseded bool
 
 	// These are guarded by share.mu.
 	listed      *list.Element
 	interrupted bool
+}
+
+func (t *try) leftAt() time.Duration { return time.Duration(t.left.Load()) }
+
+// silentSince is when an attempt's proxy began to keep it waiting. One that stands in line for a connection
+// to a proxy that answers others waits for the generator alone. A shopper with her own would have had no reason for a copy,
+// and each copy would lengthen the lines, until a generator that was once a second late did nothing but make copies.
+func (t *try) silentSince() time.Duration {
+	if t.sent {
+		return t.leftAt()
+	}
+	return max(t.leftAt(), time.Duration(t.to.heard.Load()))
 }
 
 // share is the slots of some shoppers. Operations that are stuck must leave enough of them
@@ -82,7 +98,7 @@ func (s *share) makeRoom(now time.Duration) {
 	defer s.mu.Unlock()
 	for s.interrupting < -s.free.Load() && s.superseded.Len() > 0 {
 		t := s.superseded.Front().Value.(*try)
-		if now-t.left < interruptAfter {
+		if now-t.leftAt() < interruptAfter {
 			return
 		}
 		s.superseded.Remove(t.listed)

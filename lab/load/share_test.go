@@ -16,10 +16,11 @@ import (
 type stranded struct{ open, most atomic.Int64 }
 
 func (s *stranded) Attempt(address string, op *workload.Op) Reply {
-	return s.AttemptUntil(context.Background(), address, op, false)
+	return s.AttemptUntil(context.Background(), address, op, false, func(time.Duration) {})
 }
 
-func (s *stranded) AttemptUntil(ctx context.Context, _ string, op *workload.Op, _ bool) Reply {
+func (s *stranded) AttemptUntil(ctx context.Context, _ string, op *workload.Op, _ bool, sending func(time.Duration)) Reply {
+	sending(0)
 	open := s.open.Add(1)
 	defer s.open.Add(-1)
 	for most := s.most.Load(); open > most && !s.most.CompareAndSwap(most, open); {
@@ -88,4 +89,39 @@ func TestWithEnoughSlotsNothingIsHeldBackOrInterrupted(t *testing.T) {
 			t.Errorf("others waited up to %v, with %d stuck ones held back and %d attempts interrupted", longest, heldBack, s.interrupted.Load())
 		}
 	})
+}
+
+// shortOfConnections answers in 10 ms, but an attempt on the key "late" first stands in line for 3 s.
+type shortOfConnections struct {
+	System
+	late atomic.Int64
+}
+
+func (s *shortOfConnections) AttemptUntil(_ context.Context, _ string, op *workload.Op, _ bool, sending func(time.Duration)) Reply {
+	var queued time.Duration
+	if op.Keys[0] == "late" {
+		s.late.Add(1)
+		queued = 3 * time.Second
+	}
+	time.Sleep(queued)
+	sending(queued)
+	return after(10*ms, object.Succeeded)
+}
+
+func TestAWaitForAConnectionBringsCopiesOnlyIfTheProxyIsSilent(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		inFakeTime(t, func(t *testing.T) {
+			s, system, op := newStage(t, 0, nil), new(shortOfConnections), write()
+			s.config.System = system
+			go func() {
+				for !silent && s.Now() < 4*time.Second {
+					s.do(write())
+				}
+			}()
+			op.Keys[0] = "late"
+			if end := s.do(op); end.at != 3010*ms || (system.late.Load() > 1) != silent {
+				t.Errorf("silent %v: it ended at %v, after %d attempts", silent, end.at, system.late.Load())
+			}
+		})
+	}
 }

@@ -49,12 +49,12 @@ func New(token string, trust *tls.Config, limit int) *Client {
 
 // Attempt implements load.System.
 func (c *Client) Attempt(url string, op *workload.Op) load.Reply {
-	return c.AttemptUntil(context.Background(), url, op, false)
+	return c.AttemptUntil(context.Background(), url, op, false, func(time.Duration) {})
 }
 
 // AttemptUntil implements load.Interruptible. HTTP/1.1 has no way to take a request
 // back, so that costs the connection.
-func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, overdue bool) load.Reply {
+func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, overdue bool, sending func(queued time.Duration)) load.Reply {
 	p := c.pool(url)
 	line := &p.usual
 	switch {
@@ -67,7 +67,7 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	if err != nil {
 		return failure(object.Unavailable, err)
 	}
-	queued := conn.queued
+	sending(conn.queued)
 	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
 	write, parse := appendRequest, parseReply
@@ -96,7 +96,6 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 		c.garbled.CompareAndSwap(nil, &text)
 		return failure(object.TimedOut, err)
 	}
-	reply.Queued = queued
 	reply.Holder = string(response.Header.Peek("Fletch-Holder"))
 	return reply
 }

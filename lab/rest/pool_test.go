@@ -128,7 +128,7 @@ func TestAnInterruptedAttemptIsUnknownAndCostsOnlyItsOwnConnection(t *testing.T)
 	ctx, interrupt := context.WithCancel(t.Context())
 	go func() { <-p.stalled; interrupt() }()
 	start := time.Now()
-	reply := p.client.AttemptUntil(ctx, p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"stuck"}}}, false)
+	reply := p.client.AttemptUntil(ctx, p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"stuck"}}}, false, func(time.Duration) {})
 	if open := p.client.open.Load(); reply.Status != object.TimedOut || open != 2 || time.Since(start) >= answerWithin {
 		t.Errorf("got %+v after %v, with %d connections left", reply, time.Since(start), open)
 	}
@@ -139,7 +139,7 @@ func TestAnAttemptThatIsInterruptedInLineIsRefused(t *testing.T) {
 	stuck := p.stall(workload.Regional)
 	ctx, interrupt := context.WithCancel(t.Context())
 	interrupt()
-	reply := p.client.AttemptUntil(ctx, p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"k"}}}, false)
+	reply := p.client.AttemptUntil(ctx, p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"k"}}}, false, func(time.Duration) {})
 	p.resume()
 	expect(t, stuck, object.Succeeded)
 	if line := &p.client.pool(p.URL).usual; reply.Status != object.Unavailable || line.dialing != 0 {
@@ -154,7 +154,7 @@ func TestOverdueAttemptsLeaveTheLastConnectionsToOthers(t *testing.T) {
 	}
 	var stuck sync.WaitGroup
 	stuck.Go(func() {
-		p.client.AttemptUntil(t.Context(), p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"stuck"}}}, true)
+		p.client.AttemptUntil(t.Context(), p.URL, &workload.Op{Operation: object.Operation{Keys: []object.Key{"stuck"}}}, true, func(time.Duration) {})
 	})
 	<-p.stalled
 	if open := p.client.open.Load(); open != 2 {
