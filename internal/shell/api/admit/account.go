@@ -19,6 +19,8 @@ const (
 	ReportCost   = 2 * time.Millisecond
 
 	operationCredit = 150 * time.Microsecond
+	// tokenCredit is enough to check a user's token of the usual size, by one of the usual algorithms.
+	tokenCredit = 250 * time.Microsecond
 )
 
 // stepsPerTurn may follow the first in one turn: the request, its token, its signature and its route.
@@ -39,6 +41,7 @@ type Account struct {
 	// Deadline, unless it is zero, ends a wait for the throttle.
 	Deadline time.Time
 
+	forToken time.Duration // further credit, which only SpendOnToken uses
 	throttle *Throttle
 	later    *Throttle     // takes its place once the connection has arrived
 	arrivals *Throttle     // the first one, from then on
@@ -67,9 +70,15 @@ func (a *Account) endArrival() {
 	}
 }
 
-// SpendOnToken is Spend for checking a new token. A crowd that comes through a balancer brings those on
-// old connections. It is arriving all the same, and so may use the share for that, if fewer wait there.
+// SpendOnToken is Spend for checking a new token. That is part of an ordinary request: after a restart, or a
+// neighbour's failure, every token is new. Were those to wait for the throttle, they would queue in front of an idle door.
+//
+// A crowd that comes through a balancer also brings new tokens on old connections. It is arriving all the same,
+// so what exceeds the credit may use the share for that, if fewer wait there.
 func (a *Account) SpendOnToken(cost time.Duration) error {
+	covered := min(cost, a.forToken)
+	a.forToken -= covered
+	a.Credit += covered
 	if cost > a.Credit && a.later == nil && a.arrivals != nil && a.caller.Group != "" && a.arrivals.waiters() < a.throttle.waiters() {
 		a.Rest()
 		a.throttle, a.later, a.steps = a.arrivals, a.throttle, 0
@@ -98,14 +107,18 @@ func (a *Account) work() {
 }
 
 // EarnCredit pays for one ordinary request, whose operation the door and the core pace.
-func (a *Account) EarnCredit() { a.Credit = operationCredit }
+func (a *Account) EarnCredit() { a.Credit, a.forToken = operationCredit, tokenCredit }
 
 func (a *Account) StartTiming() {
 	a.timed = true
 	a.work()
 }
 
+// StopTiming follows a valid token. No stranger chose what that cost to check, so any time beyond the estimate was a wait for a processor.
 func (a *Account) StopTiming() {
+	if !a.working.IsZero() {
+		a.working = time.Now()
+	}
 	a.Rest()
 	a.timed = false
 }

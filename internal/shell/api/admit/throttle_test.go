@@ -120,6 +120,28 @@ func TestATurnCoversTheStepsOfOneRequestAndNoMore(t *testing.T) {
 	})
 }
 
+func TestAnOperationPaysForCheckingOneOrdinaryToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &Account{throttle: ofFirstCore(halfCore)}
+		// waits reports whether something that follows an operation needs the throttle.
+		waits := func(spend func(time.Duration) error, costs ...time.Duration) bool {
+			a.throttle.Choke(time.Second)
+			a.EarnCredit()
+			began := time.Now()
+			for _, cost := range costs {
+				must(t, spend(cost))
+			}
+			return time.Since(began) > 0
+		}
+		if waits(a.SpendOnToken, tokenCredit) {
+			t.Error("an ordinary token has waited")
+		}
+		if !waits(a.SpendOnToken, tokenCredit, tokenCredit) || !waits(a.Spend, tokenCredit) {
+			t.Error("the credit for a token has paid for more")
+		}
+	})
+}
+
 func TestALateTimerIsMadeUpForByOneBurstAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const waiters, perBurst = 100, 10
