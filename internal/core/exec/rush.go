@@ -27,9 +27,10 @@ func (s *Shelf) tellOfHeat(answer *wire.Answer, keys []object.Key) {
 }
 
 // rush is nil unless the shelf is in one. Objects that go to their writers never stay for a rush.
+// Demand counts what is answered, so a holder that is slow shows a rush only by its queue.
 func (s *Shelf) rush() *wire.Rush {
 	demand, rejections := s.Stats.HotDemand(s.Env.Now)
-	if int(demand) < s.Env.Scale.Of(rushFrom) || s.tours || s.Env.View.Format.InUse < wire.RushesSince {
+	if int(demand) < s.Env.Scale.Of(rushFrom) && !s.Env.Backlogged || s.tours || s.Env.View.Format.InUse < wire.RushesSince {
 		return nil
 	}
 	if s.lastRushAt != s.Env.Now {
