@@ -170,6 +170,7 @@ func (*fake) Complete() bool { return true }
 func (*fake) Freshness() node.Freshness  { return node.CaughtUp }
 func (f *fake) Diverts() bool            { return false }
 func (f *fake) Prove(time.Duration) bool { return true }
+func (f *fake) Hurry()                   {}
 func (f *fake) AwaitRound()              {}
 
 func (f *fake) Stats() node.Stats {

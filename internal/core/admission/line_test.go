@@ -103,8 +103,39 @@ func TestNobodyWaitsBeyondPatienceOrDeadline(t *testing.T) {
 	}
 }
 
+// keepRefusing has requests outwait their patience for some time, from start + Patience on.
+func keepRefusing(l *Line[int], claim Claim, length time.Duration, stuck bool) {
+	for after := time.Duration(0); after <= length; after += Patience / 2 {
+		join(l, claim, 1)
+		l.Expire(Patience, stuck, start+Patience+after)
+	}
+}
+
+func TestOnlyRefusalsThatGoOnWhileTheLineMovesMakeARush(t *testing.T) {
+	for _, c := range []struct {
+		length      time.Duration
+		stuck, rush bool
+	}{{RushAfter / 2, false, false}, {RushAfter, false, true}, {10 * RushAfter, true, false}} {
+		var l Line[int]
+		keepRefusing(&l, user(1, ReadCost), c.length, c.stuck)
+		if end := start + Patience + c.length; l.InRush(end+Patience-1) != c.rush || l.InRush(end+Patience) {
+			t.Errorf("%+v is judged wrongly", c)
+		}
+	}
+}
+
+func TestShortTimeoutsMakeNoRush(t *testing.T) {
+	var l Line[int]
+	for now := start; now < start+10*RushAfter; now += Step {
+		l.Add(Waiter[int]{Since: now, Deadline: now})
+		if len(l.Expire(Patience, false, now)) != 1 || l.InRush(now) {
+			t.Fatal("a caller has made the line impatient with all")
+		}
+	}
+}
+
 func TestInALongRushOnlyTheCallersThatCrowdAreTurnedAwayAtOnce(t *testing.T) {
-	const gap, now = 10 * time.Millisecond, start + Patience
+	const gap, now = 10 * time.Millisecond, start + Patience + RushAfter
 	var l Line[int]
 	crowd := user(1, ReadCost)
 	turnedAway := func(claim Claim, now time.Duration) bool { return l.TurnsAway(claim, Target, gap, now) }
@@ -112,7 +143,7 @@ func TestInALongRushOnlyTheCallersThatCrowdAreTurnedAwayAtOnce(t *testing.T) {
 	if turnedAway(crowd, start) {
 		t.Error("one was turned away before anybody had waited in vain")
 	}
-	l.Expire(Patience, false, now)
+	keepRefusing(&l, crowd, RushAfter, false)
 	join(&l, crowd, 1000)
 	modest, followUp := user(3, ReadCost), crowd
 	followUp.Patient = true

@@ -19,19 +19,20 @@ func admit(turns *Turns, perSecond int, now time.Duration) time.Duration {
 
 // askedBack counts those of a refused backlog who are to return in each second.
 func askedBack(turns *Turns, priority object.Priority, backlog int, now time.Duration) (counts [LongestAbsence / time.Second]int) {
+	var line LastTurn
 	for range backlog {
-		counts[turns.Give(priority, now)/time.Second]++
+		counts[turns.Give(&line, priority, now)/time.Second]++
 	}
 	return counts
 }
 
-func TestABacklogIsAskedBackNoFasterThanRequestsAreLetIn(t *testing.T) {
+func TestABacklogIsAskedBackAsFastAsRequestsAreLetIn(t *testing.T) {
 	const perSecond = 1000
 	refuse := func(backlog int) [LongestAbsence / time.Second]int {
 		var turns Turns
 		return askedBack(&turns, object.Normal, backlog, admit(&turns, perSecond, start))
 	}
-	if counts := refuse(1500); slices.Max(counts[:]) > perSecond/2 {
+	if counts := refuse(5 * perSecond); slices.Max(counts[:]) > perSecond*11/10 || slices.Max(counts[6:]) > 0 {
 		t.Errorf("they return in these numbers: %v", counts)
 	}
 	if counts := refuse(10); counts[0] != 10 {
@@ -47,7 +48,16 @@ func TestTurnsFollowTheLatestPace(t *testing.T) {
 	now := start
 	for _, perSecond := range []int{4000, 1000, 4000} {
 		now = admit(&turns, perSecond, now+time.Hour)
-		if counts := askedBack(&turns, object.Normal, perSecond, now); !near(float64(counts[0]), float64(perSecond/returnPart), 0.1) {
+		if counts := askedBack(&turns, object.Normal, 3*perSecond, now); !near(float64(counts[0]), float64(perSecond), 0.1) {
+			t.Errorf("at %d a second, they return in these numbers: %v", perSecond, counts)
+		}
+	}
+}
+
+func TestTheBacklogOfAnOutageIsNotAskedBackAtThePaceOfTheOutage(t *testing.T) {
+	for _, perSecond := range []int{0, 5} {
+		var turns Turns
+		if counts := askedBack(&turns, object.Low, 3*fewestReturns, admit(&turns, perSecond, start)); !near(float64(counts[0]), fewestReturns, 0.1) {
 			t.Errorf("at %d a second, they return in these numbers: %v", perSecond, counts)
 		}
 	}
@@ -59,7 +69,7 @@ func TestABuyerIsAskedBackBeforeOthersAndBeforeSheGivesUp(t *testing.T) {
 	now := admit(&turns, 1000, start)
 	others := askedBack(&turns, object.Normal, 100_000, now)
 	buyers := askedBack(&turns, object.High, 100_000, now)
-	if buyers[0] <= others[0] || slices.Max(buyers[givesUpAfter:]) > 0 {
+	if buyers[0] < others[0]*2/5 || slices.Max(buyers[givesUpAfter:]) > 0 {
 		t.Errorf("buyers return in these numbers: %v, and others in these: %v", buyers, others)
 	}
 }

@@ -53,7 +53,11 @@ type Window struct {
 }
 
 // Contact is when a holder last answered. The windows of all priorities share it.
-type Contact struct{ heardAt time.Duration }
+type Contact struct {
+	heardAt     time.Duration
+	slowAt      time.Duration // when an answer last showed that an overdue request had not been lost
+	probedUntil time.Duration // each retry into silence adds its part of Patience
+}
 
 // NewWindow returns a window that starts with some size.
 func NewWindow(first int, priority object.Priority, contact *Contact) Window {
@@ -79,6 +83,15 @@ func (w *Window) Use() float64 { return float64(w.underWay) / w.size }
 
 // Enter counts a request, until it is Answered or Lost, or Leaves.
 func (w *Window) Enter() { w.underWay++ }
+
+// Reenter counts a lost request again, as it goes to a new leader. It keeps the room that its loss has made, since a leader
+// works off a whole window before its first answers have committed. The waits that follow then shrink the window
+// from what was really under way, and so only to what the holder can take.
+func (w *Window) Reenter() {
+	w.underWay++
+	w.size++
+	w.stuck, w.fullAt = false, 0
+}
 
 // Leave frees a request's place, and draws no conclusion.
 func (w *Window) Leave() { w.underWay-- }
@@ -106,17 +119,11 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 	}
 	w.trip += (min(trip, time.Second) - w.trip) / memory
 	w.wait += (wait - w.wait) / memory
-	w.Revived(now)
+	w.heardAt, w.probedUntil = now, 0
+	w.stuck = false
 	if wait > w.target {
 		w.fullAt = now
 	}
-}
-
-// Revived takes an answer that shows only that the holder serves. One from a new leader is such, since
-// its round trip includes the silence, and all that were sent again have queued at once. TCP has the same rule, Karn's.
-func (w *Window) Revived(now time.Duration) {
-	w.heardAt = now
-	w.stuck = false
 }
 
 // Full reports whether a request has lately waited at the holder for longer than it should.
@@ -160,6 +167,25 @@ func (w *Window) Gap(now time.Duration) time.Duration {
 
 // HeardAt is when the last answer came.
 func (c *Contact) HeardAt() time.Duration { return c.heardAt }
+
+// Slow takes the news that a request was answered although it was overdue, and had not been sent again.
+func (c *Contact) Slow(now time.Duration) { c.slowAt = now }
+
+// TakesRetry reports whether to send an overdue request again now, and if so counts it. While overdue
+// requests are being answered, the others are in the same queue. While nothing is answered, Probes find out as much as any number.
+func (c *Contact) TakesRetry(now time.Duration) bool {
+	const lately = Target + 2*Step
+	switch {
+	case c.slowAt != 0 && now-c.slowAt < lately:
+		return false
+	case now-c.heardAt < lately:
+		return true
+	case c.probedUntil >= now+Patience:
+		return false
+	}
+	c.probedUntil = max(c.probedUntil, now) + Patience/Probes
+	return true
+}
 
 // Silent reports whether the holder has not answered for about as long as anybody waits.
 func (c *Contact) Silent(now time.Duration) bool { return now-c.heardAt >= Patience-Step }

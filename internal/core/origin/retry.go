@@ -13,7 +13,8 @@ import (
 // of a proxy that has too much to do, a retry makes that queue grow faster than it drains.
 // So a request is retried freely only after a change of leader that explains its loss. All
 // other retries come out of a budget, which is ample for stray losses and small beside the
-// number of first tries.
+// number of first tries. The budgets of all origins together would still bury one holder, so
+// its answers have a say too: see admission.Contact.TakesRetry.
 
 const (
 	// resendAfter is well above any wait on a healthy cluster.
@@ -91,7 +92,6 @@ func (t *tracker) hurry(shelf object.ShelfID) {
 		r.misses = 0
 		if t.pending[r.id] != nil && slices.ContainsFunc(r.keys, there) {
 			r.leaderChanged = true
-			r.place.outlasted = true
 			r.resendAt = soon
 			t.blame(r)
 		} else {
@@ -133,19 +133,22 @@ func (t *tracker) resend() {
 		switch {
 		case t.env.Now < r.resendAt || t.env.Now >= r.deadline || t.pending[r.id] == nil:
 		case r.leaderChanged:
+			t.windows.renew(&r.place)
 			t.retry(r)
+		case r.freeRetry:
+			t.transmit(r)
 		case t.env.Now-r.sentAt >= r.slowest(): // the holder may have slowed down since
 			overdue = append(overdue, r)
 		}
 	}
-	if allowed := int(t.retries.allowance); len(overdue) > allowed {
-		// They take turns, or those for a shelf that is stuck would starve the rest.
-		slices.SortStableFunc(overdue, func(a, b *request) int { return cmp.Compare(a.resendAt, b.resendAt) })
-		overdue = overdue[:allowed]
-	}
-	t.retries.allowance -= float64(len(overdue))
+	// They take turns, or those for a shelf that is stuck would starve the rest.
+	slices.SortStableFunc(overdue, func(a, b *request) int { return cmp.Compare(a.resendAt, b.resendAt) })
 	for _, r := range overdue {
-		t.retry(r)
+		if t.retries.allowance >= 1 && (r.place.window == nil || r.place.TakesRetry(t.env.Now)) {
+			t.retries.allowance--
+			r.place.doubled = true
+			t.retry(r)
+		}
 	}
 }
 

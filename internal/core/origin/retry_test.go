@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // firstRetry is how long a request goes unanswered before it is sent again. It leaves some time after its
@@ -44,5 +45,73 @@ func TestNewsOfALeaderHastensRetriesUnlessTheyWaitInAQueue(t *testing.T) {
 func TestAQueueThatIsLongGoneDelaysNoRetry(t *testing.T) {
 	if after := firstRetry(time.Second, time.Minute); after > 3*time.Second {
 		t.Errorf("the retry came after %v", after)
+	}
+}
+
+// burst is requests that have left together through one window.
+type burst struct {
+	*tracker
+	window *window
+	sent   []*request
+}
+
+func newBurst(size int) *burst {
+	e := &env.Env{Now: time.Minute}
+	b := &burst{tracker: newTracker(e, nil, 0)}
+	b.window = b.windows.of(1, plainLane, object.Normal)
+	for range size {
+		p := b.windows.enter(b.window, admission.Claim{})
+		b.sent = append(b.sent, b.startAt(p, nil, span{e.Now, e.Now + time.Minute}, func(*request) {}, func(wire.Message) bool { return true }))
+	}
+	return b
+}
+
+func (b *burst) advance(length time.Duration) {
+	for end := b.env.Now + length; b.env.Now < end; {
+		b.env.Now += 10 * time.Millisecond
+		b.tick()
+	}
+}
+
+func TestASilentHolderGetsFewRetriesUntilItAnswersOne(t *testing.T) {
+	b := newBurst(100)
+	if b.advance(resendAfter + admission.Patience); b.Resends == 0 || b.Resends > 3*admission.Probes {
+		t.Fatalf("%d were sent again into the silence", b.Resends)
+	}
+	b.Hear(b.sent[0].id, &wire.Answer{Retry: true})
+	b.advance(10 * time.Millisecond)
+	for i, r := range b.sent {
+		if r.sends == 1 {
+			t.Fatalf("request %d was not sent again, though the first had been lost", i)
+		}
+	}
+}
+
+func TestNothingIsSentAgainWhileOverdueRequestsAreBeingAnswered(t *testing.T) {
+	b := newBurst(100)
+	b.advance(resendAfter)
+	probes := b.Resends
+	for _, r := range b.sent[probes:] {
+		b.Hear(r.id, &wire.Answer{})
+		b.advance(20 * time.Millisecond)
+	}
+	if b.Resends > probes {
+		t.Errorf("%d were sent again after the probes", b.Resends-probes)
+	}
+}
+
+func TestAWindowIsOpenToANewLeaderBeforeThatHasAnswered(t *testing.T) {
+	b := newBurst(100)
+	b.advance(resendAfter)
+	for _, r := range b.sent {
+		r.leaderChanged, r.resendAt = true, 0
+	}
+	b.advance(10 * time.Millisecond)
+	room := 0
+	for ; b.window.HasRoom(); room++ {
+		b.window.Enter()
+	}
+	if room != admission.FirstSize {
+		t.Errorf("there is room for %d", room)
 	}
 }

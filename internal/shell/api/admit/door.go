@@ -24,13 +24,23 @@ type Door struct {
 		After(time.Duration)
 		Close()
 	}
-	awaitRound func()
-	setAt      time.Duration // when the alarm last was
-	closed     bool
+	core     Core
+	awaiting bool // the alarm has rung, and the core has yet to begin a round
+	// pressed is set once somebody waits for the poll under way, which was at pressedAt.
+	pressed   bool
+	pressedAt time.Duration
+	closed    bool
 }
 
-// NewDoor takes a function that returns once the core has taken all the input that it has now.
-func NewDoor(awaitRound func()) *Door { return &Door{awaitRound: awaitRound} }
+// Core is what a Door needs of its proxy.
+type Core interface {
+	// AwaitRound returns once the core has taken all the input that it has now.
+	AwaitRound()
+	// Hurry ends the core's rest between two rounds. It does not block.
+	Hurry()
+}
+
+func NewDoor(core Core) *Door { return &Door{core: core} }
 
 // Pass returns when it is a request's turn, or that has not come in time.
 func (d *Door) Pass(claim admission.Claim, timeout time.Duration) (v Verdict, waited time.Duration) {
@@ -57,13 +67,18 @@ func (d *Door) Pass(claim admission.Claim, timeout time.Duration) (v Verdict, wa
 
 func tell(told chan<- Verdict, v Verdict) { told <- v }
 
-// arm asks for a poll, if it is time for one.
+// arm asks for a poll, if it is time for one. Until somebody waits for that, the core may rest, and its length is no sign of load.
 func (d *Door) arm() {
+	if !d.pressed && d.doorway.KeepsWaiting() {
+		d.pressed, d.pressedAt = true, systemclock.Mono()
+		if d.awaiting {
+			d.core.Hurry()
+		}
+	}
 	if d.armed || d.closed || !d.doorway.WantsPoll() {
 		return
 	}
 	d.armed = true
-	d.setAt = systemclock.Mono()
 	if d.alarm == nil {
 		alarm, err := systemclock.NewAlarm()
 		if err != nil { // no file is to be had just now
@@ -77,15 +92,25 @@ func (d *Door) arm() {
 }
 
 func (d *Door) rang() {
-	d.awaitRound()
+	d.mu.Lock()
+	d.awaiting = true
+	if d.pressed {
+		d.core.Hurry()
+	}
+	d.mu.Unlock()
+	d.core.AwaitRound()
 	d.polled(systemclock.Mono())
 }
 
 func (d *Door) polled(now time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.armed = false
-	d.doorway.Polled(now-d.setAt, now, tell)
+	var took time.Duration
+	if d.pressed {
+		took = now - d.pressedAt
+	}
+	d.armed, d.awaiting, d.pressed = false, false, false
+	d.doorway.Polled(took, now, tell)
 	d.arm()
 }
 

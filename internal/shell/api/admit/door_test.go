@@ -18,6 +18,12 @@ type manualAlarm struct{ set bool }
 func (a *manualAlarm) After(time.Duration) { a.set = true }
 func (a *manualAlarm) Close()              {}
 
+// rounds is a core whose rounds come when a function returns.
+type rounds func()
+
+func (r rounds) AwaitRound() { r() }
+func (rounds) Hurry()        {}
+
 // doorstep is a door, and what has become of those who came to it.
 type doorstep struct {
 	t     *testing.T
@@ -32,7 +38,7 @@ type doorstep struct {
 func onDoorstep(t *testing.T, test func(*testing.T, *doorstep)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &doorstep{t: t, started: map[object.Caller]int{}}
-		l.door.alarm = &l.alarm
+		l.door.alarm, l.door.core = &l.alarm, rounds(func() {})
 		defer l.door.Close()
 		test(t, l)
 	})
@@ -60,7 +66,7 @@ func (l *doorstep) poll(after time.Duration) {
 		l.t.Fatal("operations wait, and no alarm is set")
 	}
 	l.alarm.set = false
-	l.door.polled(l.door.setAt + after)
+	l.door.polled(l.door.pressedAt + after)
 	synctest.Wait()
 }
 
@@ -147,7 +153,7 @@ func TestAClosedDoorLetsEveryoneThrough(t *testing.T) {
 }
 
 func TestADoorsOwnAlarmKeepsItsLineMoving(t *testing.T) {
-	d := &Door{awaitRound: func() {}}
+	d := &Door{core: rounds(func() {})}
 	defer d.Close()
 	for range 10 * PerPoll {
 		d.Pass(admission.Claim{}, DefaultTimeout) // it would hang
@@ -157,7 +163,7 @@ func TestADoorsOwnAlarmKeepsItsLineMoving(t *testing.T) {
 func TestAPollIncludesARoundOfTheCore(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
 		round := make(chan struct{})
-		l.door.awaitRound = func() { <-round }
+		l.door.core = rounds(func() { <-round })
 		l.arrive(flood, object.High, PerPoll+1)
 		go l.door.rang()
 		synctest.Wait()
@@ -170,12 +176,35 @@ func TestAPollIncludesARoundOfTheCore(t *testing.T) {
 	})
 }
 
+// restingCore begins a round only when it is hurried.
+type restingCore chan struct{}
+
+func (c restingCore) AwaitRound() { <-c }
+func (c restingCore) Hurry()      { c <- struct{}{} }
+
+func TestTheCoreRestsUntilSomebodyWaitsAndThatShrinksNoQuota(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		l.door.core = make(restingCore, 1)
+		l.arrive(flood, object.Low, PerPoll)
+		polled := make(chan bool, 1)
+		go func() { l.door.rang(); polled <- true }()
+		if time.Sleep(time.Second); len(polled) > 0 {
+			t.Fatal("the core was hurried, though nobody waited")
+		}
+		l.arrive(modest, object.Low, 1)
+		l.arrive(modest, object.Low, PerPoll-1)
+		if l.started[modest] != PerPoll {
+			t.Errorf("%d have started after the rest", l.started[modest])
+		}
+	})
+}
+
 // openapi.yaml: Fletch-Timeout is "the longest wait ... of which a full proxy spends at most half before it starts the request".
 // TestALongRoundOutlastsNoTimeout shows that behind the door. At the door no poll comes while a round lasts.
 func TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
 		const timeout, round = 200 * time.Millisecond, 5 * time.Second
-		l.door.awaitRound = func() { time.Sleep(round) }
+		l.door.core = rounds(func() { time.Sleep(round) })
 		l.arrive(flood, object.Normal, PerPoll)
 		go l.door.rang()
 		began := time.Now()

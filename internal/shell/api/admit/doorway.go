@@ -10,7 +10,7 @@ import (
 const (
 	// PerPoll is the most operations of one priority that may start between two polls, and fewestPerPoll the least.
 	PerPoll       = 64
-	fewestPerPoll = 4
+	fewestPerPoll = 16
 	// A quota is at most halved by one long poll, and grows by a tenth after a short one.
 	deepestCut, fastestGrowth = 0.5, 1.1
 	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
@@ -26,13 +26,12 @@ const (
 var doorRules = [len(object.Priorities)]struct {
 	// longestPoll is the length of a poll beyond which its quota shrinks.
 	longestPoll time.Duration
-	// patience is how long it may wait, and inRush how long once others are being refused. An answer
-	// that comes at once takes half as many packets, since it carries TCP's acknowledgement.
-	patience, inRush time.Duration
+	// inRush is how long it may wait in a rush.
+	inRush time.Duration
 }{
-	object.High:   {time.Hour, DoorPatience, DoorPatience},
-	object.Normal: {50 * time.Millisecond, DoorPatience, 80 * time.Millisecond},
-	object.Low:    {20 * time.Millisecond, 150 * time.Millisecond, 10 * time.Millisecond},
+	object.High:   {time.Hour, DoorPatience},
+	object.Normal: {50 * time.Millisecond, admission.Target},
+	object.Low:    {20 * time.Millisecond, admission.Target},
 }
 
 // Verdict is what becomes of a request at the door.
@@ -63,6 +62,7 @@ type Doorway[T any] struct {
 // entrance is the part of a Doorway for one priority.
 type entrance[T any] struct {
 	line     admission.Line[T]
+	lastTurn admission.LastTurn
 	started  int     // since the last poll
 	withheld float64 // of PerPoll
 }
@@ -103,7 +103,17 @@ func (d *Doorway[T]) WantsPoll() bool {
 	return 2*d.refusals >= refusalsPerPoll
 }
 
-// Polled renews the quotas, given how long ago the poll was asked for.
+// KeepsWaiting reports whether anybody waits for the next poll.
+func (d *Doorway[T]) KeepsWaiting() bool {
+	for i := range d.entrances {
+		if d.entrances[i].line.Len() > 0 {
+			return true
+		}
+	}
+	return len(d.untold) > 0
+}
+
+// Polled renews the quotas, given for how long this poll has kept anybody waiting.
 func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 	d.poll += (took - d.poll) / pollMemory
 	for i, rules := range doorRules {
@@ -114,7 +124,11 @@ func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 		for e.line.Len() > 0 && d.Enters(object.Priority(i), now) {
 			tell(e.line.Next().Request, Verdict{})
 		}
-		d.untold = append(d.untold, e.line.Expire(rules.patience, false, now)...)
+		patience := DoorPatience
+		if e.line.InRush(now) {
+			patience = rules.inRush
+		}
+		d.untold = append(d.untold, e.line.Expire(patience, false, now)...)
 	}
 	d.refusals = 0
 	d.refuse(now, tell)
@@ -133,7 +147,7 @@ func (d *Doorway[T]) refuse(now time.Duration, tell func(T, Verdict)) {
 		default:
 			return
 		}
-		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.Give(w.Priority, now)})
+		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.Give(&d.entrances[w.Priority].lastTurn, w.Priority, now)})
 		*w = admission.Waiter[T]{}
 	}
 }

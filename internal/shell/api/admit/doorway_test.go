@@ -96,7 +96,7 @@ func TestAPollHasABoundedNumberOfRefusalsAndTheNewestComeFirst(t *testing.T) {
 	v := &visitors{t: t}
 	v.arrive(object.Low, 2*PerPoll+3*refusalsPerPoll)
 	newest := len(v.told) - 1
-	for took := doorRules[object.Low].patience; slices.Contains(v.told, false); took = 0 {
+	for took := DoorPatience; slices.Contains(v.told, false); took = 0 {
 		if !v.doorway.WantsPoll() {
 			t.Fatal("refusals are held back, and no poll is wanted")
 		}
@@ -118,7 +118,7 @@ func TestInARushThoseWhoWouldWaitInVainAreRefusedAtOnce(t *testing.T) {
 	v := &visitors{t: t}
 	for range 2 * pollMemory {
 		v.arrive(object.Low, PerPoll+1)
-		v.poll(doorRules[object.Low].patience)
+		v.poll(DoorPatience)
 	}
 	v.poll(0)
 	v.refused = nil
@@ -159,7 +159,7 @@ func TestEverybodyAtADoorwayIsToldOnce(t *testing.T) {
 func TestOpeningADoorwayTellsThoseWhoseRefusalsWereHeldBack(t *testing.T) {
 	v := &visitors{t: t}
 	v.arrive(object.Low, 2*PerPoll+2*refusalsPerPoll)
-	v.poll(doorRules[object.Low].patience)
+	v.poll(DoorPatience)
 	v.arrive(object.High, 2*PerPoll)
 	v.doorway.Open(v.tell)
 	if request := slices.Index(v.told, false); request >= 0 {
