@@ -122,6 +122,8 @@ func TestAWaitForAConnectionBringsCopiesOnlyIfTheProxyIsSilent(t *testing.T) {
 			if end := s.do(op); end.at != 3010*ms || (system.late.Load() > 1) != silent {
 				t.Errorf("silent %v: it ended at %v, after %d attempts", silent, end.at, system.late.Load())
 			}
+			time.Sleep(2 * time.Second)
+			s.records(t)
 		})
 	}
 }

@@ -235,3 +235,29 @@ func TestAVoterThatOnlyTheControllerMissesKeepsItsPlaceAtFirst(t *testing.T) {
 		plansStay(t, s, 7*time.Second)
 	})
 }
+
+func TestFewOfARushAreSentOnToAStrandedShelf(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, voters := s.Create("osaka-2"), votersOf(s, s.Shelf("osaka-2"))
+		writes := &steadyWrites{s: s, at: "frankfurt-2", key: key}
+		s.Expect(writes.at, key, "0")
+		for _, m := range voters[1:4] {
+			m.Pause()
+		}
+		s.Advance(4 * time.Second)
+		writes.run(2 * time.Second)
+		sent := story.Watch(s, func(l story.Sent[*wire.Read]) bool { return l.From.Name == writes.at })
+		if writes.run(time.Second); len(sent.Seen) == 0 || len(sent.Seen) > 50 || writes.longest >= time.Second {
+			t.Errorf("a thousand writes have sent %d reads, and one was refused after %v", len(sent.Seen), writes.longest)
+		}
+		for _, m := range voters[1:4] {
+			m.Resume()
+		}
+		s.Await("the shelf", func() bool { return s.Get(writes.at, key).Outcome.Status == object.Succeeded })
+		writes.failed = 0
+		writes.run(admission.FirstSize * time.Millisecond)
+		if s.Advance(2 * time.Second); writes.failed > 0 {
+			t.Errorf("%d writes failed after the shelf had answered", writes.failed)
+		}
+	})
+}

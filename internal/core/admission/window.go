@@ -69,7 +69,7 @@ func NewWindow(first int, priority object.Priority, contact *Contact) Window {
 }
 
 // HasRoom reports whether another request may leave.
-func (w *Window) HasRoom() bool { return w.Use() < 1 && (!w.stuck || w.underWay < Probes) }
+func (w *Window) HasRoom() bool { return w.Use() < 1 }
 
 // Yield shrinks an idle window, for when the holder has no room for a higher priority. One in use shrinks by its own waits.
 func (w *Window) Yield(now time.Duration) {
@@ -79,7 +79,12 @@ func (w *Window) Yield(now time.Duration) {
 }
 
 // Use is the part of the window that is taken.
-func (w *Window) Use() float64 { return float64(w.underWay) / w.size }
+func (w *Window) Use() float64 {
+	if w.stuck {
+		return float64(w.underWay) / min(w.size, Probes)
+	}
+	return float64(w.underWay) / w.size
+}
 
 // Enter counts a request, until it is Answered or Lost, or Leaves.
 func (w *Window) Enter() { w.underWay++ }
@@ -133,8 +138,12 @@ func (w *Window) Full(now time.Duration) bool { return w.fullAt != 0 && now-w.fu
 func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.Full(now) }
 
 // Lost frees the place of a request that is overdue. If the holder is silent, it then gets only Probes.
+// If it answers, and is full, the request has probably waited longest of all, and will never say so.
 func (w *Window) Lost(now time.Duration) {
 	w.stuck = w.Silent(now)
+	if !w.stuck && w.Full(now) {
+		w.size = max(w.size-deepestCut, leastSize)
+	}
 	w.underWay--
 }
 
