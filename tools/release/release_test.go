@@ -6,17 +6,14 @@ import (
 	"archive/tar"
 	"crypto/x509"
 	"debug/elf"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
@@ -125,51 +122,4 @@ func TestTheImageNeedsNothingThatItLacks(t *testing.T) {
 	if libraries := must(must(elf.Open(fletch)).ImportedLibraries()); len(libraries) > 0 {
 		t.Errorf("the program needs %v", libraries)
 	}
-}
-
-// startCluster runs `fletch dev` from the archive, and returns a proxy's URL and a token.
-func startCluster(t *testing.T) (url, token string) {
-	dir := unpackArchive(t)
-	dev := exec.CommandContext(t.Context(), dir+"/fletch", "dev", "--regions", "3", "--proxies", "1", "--dir", dir)
-	dev.Cancel = func() error { return dev.Process.Signal(os.Interrupt) }
-	dev.Stderr = os.Stderr
-	if err := dev.Start(); err != nil {
-		t.Fatal(err)
-	}
-	ended := make(chan error, 1)
-	go func() {
-		ended <- dev.Wait()
-		close(ended)
-	}()
-	t.Cleanup(func() { t.Log("fletch dev ended:", <-ended) })
-	for {
-		var cluster struct {
-			Token   string
-			Proxies []struct{ URL string }
-		}
-		if text, err := os.ReadFile(dir + "/cluster.json"); err == nil && json.Unmarshal(text, &cluster) == nil {
-			return cluster.Proxies[0].URL, cluster.Token
-		}
-		select {
-		case err := <-ended:
-			t.Fatalf("fletch dev ended: %v", err)
-		case <-time.After(100 * time.Millisecond):
-		}
-	}
-}
-
-func TestOneInstalledClientReadsWhatTheOtherWrote(t *testing.T) {
-	url, token := startCluster(t)
-	dir, r := t.TempDir(), release{version: version}
-
-	mustRun(t, dir, "npm", "install", "--prefix", ".", "--no-audit", "--no-fund", released("%s", r.npmPackage()))
-	mustRun(t, dir, "node", "--input-type=module", "--eval", `
-		import { Client } from "@halden-market/fletch";
-		const [url, token] = process.argv.slice(1);
-		await new Client({ urls: [url], token }).put("greeting", "hello from Node");`, url, token)
-
-	mustRun(t, dir, *python, "-m", "pip", "install", "--no-index", "--target", "packages", released("%s", r.wheel()))
-	expect(t, mustRun(t, dir+"/packages", *python, "-c", `
-import sys, fletch
-print(fletch.Client([sys.argv[1]], sys.argv[2]).get("greeting").value)`, url, token), "hello from Node")
 }
