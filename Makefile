@@ -17,7 +17,7 @@ TEST_JOBS ?= $(shell n=$(PROCESSORS); echo $$((n < 8 ? 1 : n / 4)))
 TEST_PARALLEL ?= $(shell n=$(PROCESSORS); echo $$((n < 4 ? 4 : n)))
 MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev compare figures test test-all $(MODULE_TESTS) audit bin/audit promises clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
+.PHONY: build dev compare figures test test-all $(MODULE_TESTS) audit promises clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -106,12 +106,8 @@ stress: build
 	go test -C test/network -tags root -count 1 -timeout 60m -v -parallel 3 -run CostsTwoSeconds -stress
 
 # The audit has its own module, so that it can share no code with what it checks.
-bin/audit:
-	go build -C audit -o ../bin/audit .
-
 audit:
-	go test -C audit -count 1 -timeout 10m ./...
-	go test -C audit/promises ./...
+	go test -C audit/promises -count 1 -timeout 10m ./...
 
 # Checks each row of audit/PROMISES.md on real clusters. It wants Linux, eight idle cores and about ten minutes.
 promises: build

@@ -11,7 +11,7 @@ Found by: the review at 52a7f88
 What its operations need is lent, also within a region, and goes home afterwards. Under `pull` the operation goes to its object instead.
 Busy objects that meet at the centre, and those of a shelf that retires, still move.
 
-**Tests.** `TestObjectsDoNotFollowAUserOntoAShelfThatHasNoRoom` and `TestReadsDoNotGatherARegionsObjectsOnAShelfThatHasNoRoom`. `test/fillmemory/run.sh gather 10 3` is the case on 30 real proxies.
+**Tests.** `TestObjectsDoNotFollowAUserOntoAShelfThatHasNoRoom` and `TestReadsDoNotGatherARegionsObjectsOnAShelfThatHasNoRoom`. `test/fillmemory/run.sh gather 10 3`, at 0de6b2c4, is the case on 30 real proxies.
 
 **Cost.** From 70% on, an operation on objects of several shelves moves them twice. At most 256 KiB a second follow their users from one shelf to another. `Load` and `InService` have a new field.
 

@@ -9,7 +9,7 @@ Found by: the review at 52a7f88
 
 **Fix.** A new stub that carries nothing goes back to its bucket after a second. So their number goes by one second's operations, which the windows bound.
 
-**Tests.** `TestOperationsThatOnlyReadCannotFillMemory`. `test/fillmemory/run.sh absent 3 1` is the case on real proxies.
+**Tests.** `TestOperationsThatOnlyReadCannotFillMemory`. The audit's `read-flood` is the case on real proxies.
 
 **Cost.** A name that is read while absent and created over a second later makes two trips to its bucket. Not measured.
 

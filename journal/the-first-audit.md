@@ -1,6 +1,6 @@
 # The first audit
 
-[audit/](../audit) checks Fletch from outside. It was written from Halden's requirements, these documents and the API's description,
+The first audit checked Fletch from outside, until [the check of every promise](../audit/promises/README.md) [took over its faults](a-manual-that-can-be-read.md#dead-weight). Its code is in `audit/` at 0de6b2c4. It was written from Halden's requirements, these documents and the API's description,
 without sight of the implementation, and shares no code with it. The counts on this page come from [audit/results](../audit/results).
 
 **Commit fb99f0f was audited on ONE machine. Every promise that was tried held, over 2,087,929 operations.**

@@ -76,7 +76,7 @@ A whole run of the 877 breakages, at 1d8417b0, left three alive. New rules had h
 Parts invite orphans. `TestCIRunsEveryTest` asks `make --dry-run` for each stage's `go test`, and matches every test function of every module against their packages, tags and patterns.
 `TestCIRunsEveryTargetThatChecksSomething` does the same for the Makefile. They failed as they should for a dropped half, a dropped stage, a new tag, a new module and a new target.
 
-They do not see programs that are run by hand: `test/consistency`, `test/fillmemory`, and `test/operators/frozen_holder.py`, which needs CRIU.
+They do not see programs that are run by hand, such as `test/operators/frozen_holder.py`, which needs CRIU.
 
 ## What went wrong on the way
 - We expected `slow` to be all clusters. A quarter of it was one test on one thread, which now runs beside the rest.
