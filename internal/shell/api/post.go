@@ -29,6 +29,8 @@ type post struct {
 	watch  *rawio.Watch
 	// waiting is the request that the core has.
 	waiting *exchange
+	// drained is set if the last read has left nothing in TLS.
+	drained bool
 	// These are methods, bound once.
 	readJob, answerJob, replied func()
 
@@ -135,6 +137,7 @@ func (p *post) read() {
 	defer d.giveBack()
 	s, c := p.server, p.conn
 	input, err := d.fill(c)
+	p.drained = errors.Is(err, rawio.ErrNoInput)
 	switch {
 	case len(input) == 0:
 		p.release(p.endingOf(err))
@@ -196,6 +199,10 @@ func (p *post) send(d *desk, x *exchange, failure *problem.Problem) {
 	p.putOffParking(now)
 	if !c.regular {
 		p.release(unusualRequest)
+		return
+	}
+	if p.drained {
+		p.release(stays)
 		return
 	}
 	// TLS may hold the next request already, and then no notice will come.

@@ -54,10 +54,22 @@ func (e *Entry) Remove() {
 // transfer gives an entry to another owner in the same group, whose amount then stays as it is.
 func (e *Entry) transfer(to Caller) {
 	from := e.share
+	if from.amount == e.Amount && from.whole.byName[to] == nil {
+		from.rename(to)
+		return
+	}
 	e.share = from.whole.part(to)
 	e.element = e.share.entries[e.class].PushBack(from.entries[e.class].Remove(e.element))
 	from.add(-e.Amount)
 	e.share.add(e.Amount)
+}
+
+// rename gives all of a share to an owner who had none. That is the usual transfer, and allocates nothing.
+func (s *Share) rename(to Caller) {
+	delete(s.whole.byName, s.name)
+	s.name = to
+	s.whole.byName[to] = s
+	s.whole.byAmount[s.amount].MoveToBack(s.place)
 }
 
 // move makes an entry its owner's newest of a class.
