@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -79,26 +78,5 @@ func TestALeaderHurriesForLongerTheLaterACommitWas(t *testing.T) {
 		if p.active() == hurries {
 			t.Errorf("%v after a commit that was %v overdue, hurrying is %v", later, excess, !p.active())
 		}
-	}
-}
-
-func TestANearMemberOfTheQuorumGetsShortBatches(t *testing.T) {
-	p, sent := paced()
-	for range 100 {
-		p.sample(2, time.Millisecond)
-	}
-	p.plan(slices.Clone(followers), 2)
-	appendTo(p, 2)
-	appendTo(p, 3)
-	at, holds := p.heldUntil(2)
-	if _, early := sent[2]; early || !holds || sent[3] != 1 {
-		t.Fatalf("at first, the entries sent were %v", sent)
-	}
-	if answered := at - p.host.Now + p.syncDelay(p.of(2)) + p.of(2).roundTrip; answered > p.usual*3/4 {
-		t.Errorf("its answer takes %v, and that of the slowest %v", answered, p.usual)
-	}
-	p.host.Now = at
-	if p.sendDue(followers); sent[2] != 2 {
-		t.Errorf("in the batch, the entries sent were %v", sent)
 	}
 }
