@@ -1,0 +1,121 @@
+package scenario
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"promisecheck/load"
+	"promisecheck/rig"
+)
+
+const badPrices = `
+def spoil(objects, args):
+    for o in objects:
+        o.value = 0
+`
+
+// revertAmidWrites undoes what bad code wrote, while half of its keys are being given new values, each at another moment.
+func revertAmidWrites(r *Run) {
+	const keys, racing, old, spoiled, corrected = 320, 160, 10, 0, 20
+	c := r.start(size(4, 2))
+	key := func(i int) string { return fmt.Sprintf("price/%d@%s", i, rig.Regions[i%4]) }
+	numbers := make([]int, keys)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	c.admin("PUT", "/v1/feeds/prices", `{"prefix":"price/"}`)
+	c.deploy("bad", badPrices)
+	c.deploy("good", "def put(objects, args):\n    objects[0].value = args\n")
+	failed := make([]bool, keys)
+	write := func(i int, procedure string, value int) {
+		reply := c.insist(rig.Regions[i%4], procedure, fmt.Sprintf(`{"write":[%q],"args":%d}`, key(i), value))
+		failed[i] = failed[i] || reply.Status != 200
+	}
+	load.Each(numbers, 64, func(i int) { write(i, "good.put", old); write(i, "bad.spoil", spoiled) })
+	rig.Kill(c.holder(key(1)))
+
+	revert := func(flags ...string) string {
+		_, output := c.Command(c.Awake()[0], append([]string{"revert", "--prefix", "price/", "--written-by", "bad", "--since", "1h"}, flags...)...)
+		return output
+	}
+	revert("--dry-run") // which waits for the failover
+	began := time.Now()
+	revert("--dry-run")
+	lasts := time.Since(began) * 5 / 4
+	var correcting sync.WaitGroup
+	for i := range racing {
+		correcting.Go(func() {
+			c.Sleep(lasts * time.Duration(i) / racing)
+			write(i, "good.put", corrected)
+		})
+	}
+	output := revert()
+	correcting.Wait()
+	r.need(!slices.Contains(failed, true), "some prices could not be written")
+	r.Check("FEED-3", strings.Contains(output, "changed since"), "the revert reports no key that has changed: %.300s", output)
+	load.Each(numbers, 64, func(i int) {
+		var got struct{ Value int }
+		want := old
+		if i < racing {
+			want = corrected
+		}
+		reply := c.Awake()[0].Do("GET", objects+key(i), "")
+		r.Tally.Check("FEED-3", reply.Into(&got) && got.Value == want, "%s should be %d, and is %v", key(i), want, reply)
+	})
+}
+
+// disksWith lists the proxies that have some text in a file.
+func (c *cluster) disksWith(text string) []*rig.Proxy {
+	return rig.Where(c.Members(), func(p *rig.Proxy) (found bool) {
+		_ = filepath.WalkDir(p.Data, func(path string, _ fs.DirEntry, _ error) error {
+			data, _ := os.ReadFile(path) // it may be a folder, or just have gone
+			found = found || bytes.Contains(data, []byte(text))
+			return nil
+		})
+		return found
+	})
+}
+
+// spreadSecret leaves one in logs, parcels and the receipts of other keys. It is random, so compression does not hide it.
+func (c *cluster) spreadSecret(key string) string {
+	secret := rand.Text()
+	c.admin("PUT", objects+key, load.JSON(secret))
+	for _, region := range rig.Regions[:c.Regions] {
+		c.admin("POST", "/v1/txn", fmt.Sprintf(`{"get":[%q],"put":{"a@%s":1,"b@%[2]s":1}}`, key, region))
+	}
+	c.run.need(len(c.disksWith(secret)) >= 3, "the search does not find a value that was just written")
+	return secret
+}
+
+// erasure has one value go by itself, and another, which is in a feed, be erased while a disk that has it is away.
+func erasure(r *Run) {
+	const within = time.Minute
+	options := size(3, 2, "--receipts", "10s")
+	options.Serve = []string{"--erase-within", within.String()}
+	c := r.start(options)
+	c.admin("PUT", "/v1/feeds/customers", `{"prefix":"customer/"}`)
+
+	deleted, erased := c.spreadSecret("address/1"), c.spreadSecret("customer/77")
+	c.admin("DELETE", objects+"address/1", "")
+	gone := r.until(within, func() bool { return len(c.disksWith(deleted)) == 0 })
+	r.Check("ERASE-1", gone, "%v after its delete, a value is on the disks of %v", within, c.disksWith(deleted))
+
+	away := rig.Any(c.disksWith(erased))
+	rig.Kill(away)
+	code, output := c.Command(c.Awake()[0], "erase", "customer/77", "--wait", "--timeout", "2m")
+	r.Check("ERASE-1", code == 1 && strings.Contains(output, away.Name), "without %s, the command ends with %d: %s", away, code, output)
+	left := rig.Without(c.disksWith(erased), away)
+	r.Check("ERASE-1", len(left) == 0, "the command has ended, and the value is on the disks of %v", left)
+
+	c.startAll(away)
+	gone = r.until(within, func() bool { return len(c.disksWith(erased)) == 0 })
+	r.Check("ERASE-1", gone, "%v after %s has returned, the value is on the disks of %v", within, away, c.disksWith(erased))
+}
