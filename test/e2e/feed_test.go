@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -43,6 +45,13 @@ func TestAFeedAtTheCommandLine(t *testing.T) {
 	admin.types("call tally.add -w order/a -w order/b -w unfed --id "+id, 0, "")
 	admin.types("put order/a 5 --if-version 99", 2, "rejected")
 	admin.types("delete order/old", 0, "")
+
+	eventually(t, func() error {
+		if !regexp.MustCompile(`fletch_feed_disk_bytes{feed="orders"} [1-9](?s:.*)fletch_feed_disk_limit_bytes{feed="orders"} 2.147`).MatchString(c.metrics()) {
+			return errors.New("the metrics do not tell of the feed's disk")
+		}
+		return nil
+	})
 
 	path := filepath.Join(t.TempDir(), "orders.jsonl")
 	follow := "feed follow orders --until-caught-up --previous-values --to " + path

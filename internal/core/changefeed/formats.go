@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go run -C ../../../tools ./encoders $PWD/formats.go formats_gen.go
-//msgp:tuple Record Change StreamID Span Position Filter Cursor Progress Snapshot Parcels
+//msgp:tuple Record Change StreamID Span Position Filter Cursor Pace Progress Snapshot Parcels
 //msgp:tuple Question Want Offer Gift Answer Batch Survey LaneCount Reply
 
 // Record is what one operation has changed under a feed's prefix. A decoded one shares the memory of its encoding.
@@ -69,6 +69,15 @@ type Cursor struct {
 	Shelves []Progress
 	// Snapshot is set while one is being read, and in the first cursor after it.
 	Snapshot *Snapshot
+	Pace     Pace
+}
+
+// Pace tells of the last page of a consumer that is behind, and is zero for one that has caught up.
+type Pace struct {
+	Asked object.Millis
+	// Bytes is how large the page could be. It was Full if it had over half of that.
+	Bytes int
+	Full  bool
 }
 
 // Progress is how far a consumer has come with one shelf.

@@ -301,8 +301,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Cursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Feed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Feed")
@@ -331,6 +331,15 @@ func (z *Cursor) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Pace.Asked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pace", "Asked")
+		return
+	}
+	o = msgp.AppendInt(o, z.Pace.Bytes)
+	o = msgp.AppendBool(o, z.Pace.Full)
 	return
 }
 
@@ -342,8 +351,8 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Feed.UnmarshalMsg(bts)
@@ -395,6 +404,31 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pace")
+		return
+	}
+	if zb0003 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		return
+	}
+	bts, err = z.Pace.Asked.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pace", "Asked")
+		return
+	}
+	z.Pace.Bytes, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pace", "Bytes")
+		return
+	}
+	z.Pace.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pace", "Full")
+		return
+	}
 	o = bts
 	return
 }
@@ -410,6 +444,7 @@ func (z *Cursor) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
+	s += 1 + z.Pace.Asked.Msgsize() + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -732,6 +767,58 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
 	s = 1 + 1 + z.Stream.Feed.Msgsize() + z.Stream.Shelf.Msgsize() + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Pace) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Asked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Asked")
+		return
+	}
+	o = msgp.AppendInt(o, z.Bytes)
+	o = msgp.AppendBool(o, z.Full)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pace) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Asked.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Asked")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Pace) Msgsize() (s int) {
+	s = 1 + z.Asked.Msgsize() + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "547dc8f5b42c9bc2"
+const goldenDigest = "f4eca967c4eb752d"

@@ -20,14 +20,14 @@ import (
 
 const (
 	// maxFeedRead has room for the cursor of a cluster that has had 50,000 shelves.
-	maxFeedRead    = 1 << 20
-	usualPageBytes = 4 << 20
-	maxShares      = 1024
+	maxFeedRead = 1 << 20
+	maxShares   = 1024
 )
 
 // FeedPager is feeds.Service.
 type FeedPager interface {
 	Page(context.Context, feeds.Request) (*changefeed.Page, error)
+	Sizes() map[atlas.Version]int64
 }
 
 func (s *Server) readFeed(x *exchange) *problem.Problem {
@@ -74,7 +74,7 @@ func (s *Server) readFeed(x *exchange) *problem.Problem {
 
 func parseFeedRead(feed *atlas.Feed, spec *client.FeedRead) (r feeds.Request, _ *problem.Problem) {
 	r = feeds.Request{
-		Feed: feed, Bytes: cmp.Or(spec.MaxBytes, usualPageBytes), FromLeaders: spec.FromLeaders,
+		Feed: feed, Bytes: spec.MaxBytes, FromLeaders: spec.FromLeaders,
 		Wait: time.Duration(min(spec.WaitMs, 60_000)) * time.Millisecond,
 	}
 	var err error

@@ -114,6 +114,9 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	stats, current, conns := c.server.backend.Stats(), c.server.backend.Atlas(), c.server.conns
 
 	collectCalls(out, stats.Procedures)
+	if len(current.Feeds) > 0 {
+		collectFeeds(out, current.Feeds, c.server.config.Feeds.Sizes())
+	}
 	unfounded := diagnosis.Unfounded(current, c.server.config.Self, &stats)
 	admin.CollectOutages(out, slices.Concat(unfounded, c.server.admin.Surveyor.Recent(&stats), diagnosis.Unrestored(current)))
 	counter(MetricMoves, stats.Moves, "Objects given to another shelf.")
@@ -188,6 +191,15 @@ func collectCalls(out chan<- prometheus.Metric, procedures []node.ProcedureStats
 		for outcome, count := range map[string]uint64{"succeeded": p.Succeeded, "rejected": p.Rejected, "error": p.Errors} {
 			out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(count), p.Name, outcome)
 		}
+	}
+}
+
+func collectFeeds(out chan<- prometheus.Metric, feeds []atlas.Feed, sizes map[atlas.Version]int64) {
+	used := prometheus.NewDesc("fletch_feed_disk_bytes", "What a change feed takes of this proxy's disk.", []string{"feed"}, nil)
+	limit := prometheus.NewDesc("fletch_feed_disk_limit_bytes", "The most that it may take. There it drops changes before their time.", []string{"feed"}, nil)
+	for _, f := range feeds {
+		out <- prometheus.MustNewConstMetric(used, prometheus.GaugeValue, float64(sizes[f.ID]), f.Name)
+		out <- prometheus.MustNewConstMetric(limit, prometheus.GaugeValue, float64(f.MaxBytes), f.Name)
 	}
 }
 

@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -36,7 +37,7 @@ type Request struct {
 	Filter   changefeed.Filter
 	Snapshot bool
 	Since    object.Millis
-	// Wait is how long to wait for something to tell. Bytes and FromLeaders are as in a changefeed.Reader.
+	// Wait is how long to wait for something to tell. Bytes and FromLeaders are as in a changefeed.Reader, but 0 bytes leaves the size to the cursor's pace.
 	Wait        time.Duration
 	Bytes       int
 	FromLeaders bool
@@ -44,6 +45,16 @@ type Request struct {
 
 // Page makes a page. The context must have a deadline. Any error but changefeed.ErrExpired may pass.
 func (s *Service) Page(ctx context.Context, r Request) (*changefeed.Page, error) {
+	asked := s.Now()
+	r.Bytes = cmp.Or(r.Bytes, cmp.Or(r.Cursor, &changefeed.Cursor{}).Pace.PageBytes(asked))
+	page, err := s.page(ctx, r)
+	if err == nil {
+		page.NotePace(asked, r.Bytes)
+	}
+	return page, err
+}
+
+func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error) {
 	switch {
 	case r.Cursor == nil && r.Snapshot:
 		return s.announceCut(ctx, r.Feed, r.Filter)

@@ -120,6 +120,9 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// Sizes has the bytes of this proxy's disk that each feed takes, by its ID.
+func (s *Service) Sizes() map[atlas.Version]int64 { return s.Store.Sizes() }
+
 // Stop writes nothing more. The log still has all that is not on disk.
 func (s *Service) Stop() {
 	s.stop()
