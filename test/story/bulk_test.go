@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -98,5 +100,45 @@ func TestAFollowersBacklogHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
 			t.Errorf("the follower was sent %d bytes, a write waited %v, and a queue grew to %v", sent, longest, s.LongestQueue())
 		}
 		s.MustSettle()
+	})
+}
+
+func TestLargeWritesHoldUpNoSmallOneForLongOnNarrowLinks(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		write := bystanders(s, "osaka-1", "osaka-2")
+		s.SetLinks(narrowLinks)
+		var puts []*story.Pending
+		for range 16 {
+			puts = append(puts, s.Insist("osaka-2", s.WriteOp(s.UnusedKey("osaka-2"), fmt.Sprintf("%q", strings.Repeat("x", 200_000)))))
+		}
+		var longest time.Duration
+		for end := s.Now() + 4*time.Second; s.Now() < end; s.Advance(50 * time.Millisecond) {
+			longest = max(longest, write())
+		}
+		s.Finish(puts...)
+		if longest > 600*time.Millisecond {
+			t.Errorf("a write waited %v", longest)
+		}
+	})
+}
+
+func TestARetiringShelfSoonUsesFastLinks(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		tenMegabytes(s, "osaka-2")
+		s.Advance(5 * time.Second)
+		retiring, given := s.Shelf("osaka-2"), 0
+		var first, last time.Duration
+		story.Watch(s, func(l story.Sent[*wire.Parcel]) bool {
+			if parcel := l.Message.Parcel; parcel.Giver == retiring && len(parcel.Objects) > 0 {
+				first, last, given = cmp.Or(first, s.Now()), s.Now(), given+len(parcel.Objects)
+			}
+			return false
+		})
+		s.Machine("seoul-1").Command(atlas.Command{Leave: []string{"osaka-2"}, Retire: true}, sim.Timeout, func(node.CommandResult) {})
+		s.Advance(30 * time.Second)
+		t.Log(given, last-first)
+		if given < 150 || last-first > time.Second {
+			t.Errorf("%d objects left in %v", given, last-first)
+		}
 	})
 }

@@ -11,8 +11,12 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// maxFlushes bounds the flushes that wait for followers. The senders of further ones time out.
-const maxFlushes = 4096
+const (
+	// maxFlushes bounds the flushes that wait for followers. The senders of further ones time out.
+	maxFlushes = 4096
+	// largeWriteCredit is how far clients' writes may exceed the window. Somebody waits for those, so a few need not wait for it to open.
+	largeWriteCredit = 256 << 10
+)
 
 // flusher is what bulk needs of the Raft group.
 type flusher interface {
@@ -20,12 +24,12 @@ type flusher interface {
 	Flushed(index uint64) bool
 }
 
-// bulk paces the work that goes through shelves' logs and that no client waits for. Package flow has the rule.
+// bulk paces the work that goes through shelves' logs and that no client waits for, and clients' large writes. Package flow has the rule.
 //
 // What is given to a shelf crosses more links than the one to its leader, since both shelves log it. A commit says
 // nothing of the two followers that it did not wait for, yet their links carry other shelves' commits. So a step
-// of such work counts as under way until it is flushed: until this shelf's followers have it, and then the other's.
-// The work then goes at the pace of the slowest link that it takes.
+// of such work counts as under way until it is flushed: until all followers have it. Each of the two shelves has a window
+// for that, and a step needs room in both. The work then goes at the pace of the slowest link that it takes.
 //
 // Nothing here outlives the term. A new leader goes on from what its log has, and sends again at most a window.
 type bulk struct {
@@ -34,7 +38,7 @@ type bulk struct {
 	pipeline *pipeline
 	group    flusher
 
-	steps   map[object.ShelfID]*flow.Steps // by the shelf that the work is for
+	steps   map[object.ShelfID]*flow.Steps // by the shelf whose log they go through
 	last    uint64                         // the number of the last step, for any shelf
 	flushes []flush                        // oldest first
 }
@@ -58,7 +62,16 @@ func (b *bulk) stepsFor(to object.ShelfID) *flow.Steps {
 
 // BulkRoom is how many more bytes of bulk a shelf, which may be this one, can be given in this tick.
 func (b *bulk) BulkRoom(to object.ShelfID) int {
-	return b.stepsFor(to).RoomEach(replica.TickEvery, b.env.Now)
+	room := b.stepsFor(b.pipeline.ID()).RoomEach(replica.TickEvery, b.env.Now)
+	if b.asksForFlush(to) {
+		room = min(room, b.stepsFor(to).RoomEach(replica.TickEvery, b.env.Now))
+	}
+	return room
+}
+
+// HasRoomForLargeWrite reports whether the links to the followers can take one. It then counts as bulk for this shelf.
+func (b *bulk) HasRoomForLargeWrite() bool {
+	return b.stepsFor(b.pipeline.ID()).Room(b.env.Now)+largeWriteCredit > 0
 }
 
 // BulkSent counts a step that has just been made in the draft, or sent.
@@ -67,16 +80,19 @@ func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
 		return
 	}
 	b.last++
-	step := b.last
-	b.stepsFor(to).Sent(step, bytes, b.env.Now)
-	b.afterFlush(func(way time.Duration) {
-		if to == b.pipeline.ID() || b.env.View.Format.InUse < wire.FlushSince {
-			b.confirm(to, step, way)
-		} else {
-			way += b.roundTrip(b.router.Holder(to))
-			b.router.SendToShelf(&wire.Flush{From: b.pipeline.ID(), To: to, Term: b.pipeline.Term, Step: step, Way: way})
-		}
-	})
+	self, step := b.pipeline.ID(), b.last
+	b.stepsFor(self).Sent(step, bytes, b.env.Now)
+	b.afterFlush(func(way time.Duration) { b.confirm(self, step, way) })
+	if b.asksForFlush(to) {
+		b.stepsFor(to).Sent(step, bytes, b.env.Now)
+		b.pipeline.OnCommit(NewEntry, func() { // so that it follows the parcel
+			b.router.SendToShelf(&wire.Flush{From: self, To: to, Term: b.pipeline.Term, Step: step, Way: b.roundTrip(b.router.Holder(to))})
+		})
+	}
+}
+
+func (b *bulk) asksForFlush(to object.ShelfID) bool {
+	return to != b.pipeline.ID() && b.env.View.Format.InUse >= wire.FlushSince
 }
 
 func (b *bulk) onFlush(m *wire.Flush) {

@@ -8,11 +8,19 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// limits keeps operations within the memory of the shelf's replicas, and within the bytes a
-// second that the proxy may move. An operation is charged to a throttle only if it is admitted.
+// limits keeps operations within the memory of the shelf's replicas, within the bytes a second that the proxy
+// may move, and within what the links to the followers carry. An operation is charged to a throttle only if it is admitted.
 type limits struct {
 	env       *env.Env
 	throttles *budget.Throttles
+	links     links
+}
+
+// links is what limits needs of the leader. All later writes wait behind a large one that is in the log, so it waits outside.
+type links interface {
+	ID() object.ShelfID
+	HasRoomForLargeWrite() bool
+	BulkSent(to object.ShelfID, bytes int)
 }
 
 // decision is what limits says of an operation's effects.
@@ -36,9 +44,12 @@ func (l *limits) admit(r *wire.OpRequest, before []object.Value, effects *object
 	if r.Op.Changes() && !hasPriority && !pressure.Admits(growth) {
 		return noMemory
 	}
-	if !l.throttle(r.Op).Take(moved, l.env.Now) {
+	if l.linksFull(r.Op, moved) || !l.throttle(r.Op).Take(moved, l.env.Now) {
 		r.Throttled = moved
 		return throttled
+	}
+	if largeWrite(r.Op, moved) {
+		l.links.BulkSent(l.links.ID(), moved/(2*l.env.View.Settings.Replicas-1)) // about what each follower is sent
 	}
 	return admitted
 }
@@ -46,8 +57,14 @@ func (l *limits) admit(r *wire.OpRequest, before []object.Value, effects *object
 // stillThrottled reports whether a request that was throttled would be so again. That saves
 // running its procedure to find out.
 func (l *limits) stillThrottled(r *wire.OpRequest) bool {
-	return !l.throttle(r.Op).Open(r.Throttled, l.env.Now)
+	return !l.throttle(r.Op).Open(r.Throttled, l.env.Now) || l.linksFull(r.Op, r.Throttled)
 }
+
+func (l *limits) linksFull(op *object.Operation, moved int) bool {
+	return largeWrite(op, moved) && !l.links.HasRoomForLargeWrite()
+}
+
+func largeWrite(op *object.Operation, moved int) bool { return budget.Class(moved) > 0 && op.Changes() }
 
 func (l *limits) throttle(op *object.Operation) *budget.Throttle {
 	if op.Changes() {

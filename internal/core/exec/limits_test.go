@@ -18,7 +18,7 @@ func TestOnlyAFullReplicaHoldsUpAPromptFollowUp(t *testing.T) {
 		pressure budget.Pressure
 		want     decision
 	}{{true, budget.High, admitted}, {true, budget.Severe, admitted}, {true, budget.Full, noMemory}, {false, budget.High, noMemory}} {
-		l, r := limits{e, &budget.Throttles{}}, request(10, "a")
+		l, r := limits{e, &budget.Throttles{}, wideLinks{}}, request(10, "a")
 		r.Op.Step = &object.Step{Action: object.RunFollowUp, Prompt: c.prompt}
 		if got := l.admit(r, []object.Value{{}}, large, c.pressure); got != c.want {
 			t.Errorf("for %+v the decision is %d", c, got)
@@ -28,7 +28,7 @@ func TestOnlyAFullReplicaHoldsUpAPromptFollowUp(t *testing.T) {
 
 func TestLimitsRefuseForMemoryAndDelayForTheThrottle(t *testing.T) {
 	e := &env.Env{Now: time.Minute, View: atlas.NewView(&atlas.Atlas{Settings: atlas.DefaultSettings()})}
-	l, r := limits{e, &budget.Throttles{}}, request(10, "a")
+	l, r := limits{e, &budget.Throttles{}, wideLinks{}}, request(10, "a")
 	large := &object.Effects{Puts: []object.Put{{Value: make([]byte, object.MaxValueBytes)}}}
 	admit := func(pressure budget.Pressure) decision { return l.admit(r, []object.Value{{}}, large, pressure) }
 
@@ -54,7 +54,7 @@ func TestOnlyAFullReplicaHoldsUpACallForTheFollowUpsThatItMakes(t *testing.T) {
 	message := &object.FollowUp{Message: &object.Message{Endpoint: string(make([]byte, 4<<10))}}
 	effects := &object.Effects{Outcome: object.Outcome{FollowUps: []*object.FollowUp{message, message}}}
 	for pressure, want := range map[budget.Pressure]decision{budget.High: admitted, budget.Severe: admitted, budget.Full: noMemory} {
-		l, r := limits{e, &budget.Throttles{}}, request(10, "a")
+		l, r := limits{e, &budget.Throttles{}, wideLinks{}}, request(10, "a")
 		if l.admit(r, nil, effects, pressure) != noMemory {
 			t.Errorf("under pressure %d a client may add them", pressure)
 		}
@@ -64,3 +64,9 @@ func TestOnlyAFullReplicaHoldsUpACallForTheFollowUpsThatItMakes(t *testing.T) {
 		}
 	}
 }
+
+type wideLinks struct{}
+
+func (wideLinks) ID() object.ShelfID           { return 1 }
+func (wideLinks) HasRoomForLargeWrite() bool   { return true }
+func (wideLinks) BulkSent(object.ShelfID, int) {}
