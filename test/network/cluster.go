@@ -150,22 +150,30 @@ func (c *cluster) load(ctx context.Context) error {
 		return err
 	}
 	o := c.options
-	return cmp.Or(c.create(ctx, "counter", o.counters, 0), c.create(ctx, "busy", 1, 0), c.create(ctx, "idle", o.objects*o.proxies, strings.Repeat("x", o.valueSize)))
+	return cmp.Or(
+		c.create(ctx, "counter", "all", o.counters, 0),
+		c.create(ctx, "busy", "all", 1, 0),
+		c.create(ctx, "idle", o.objectsIn, o.objects*o.proxies, strings.Repeat("x", o.valueSize)),
+	)
 }
 
-// create makes some objects in each region, through each of its proxies in turn.
-func (c *cluster) create(ctx context.Context, kind string, each int, value any) error {
+// create makes some objects in a region or in all, through each of its proxies in turn.
+func (c *cluster) create(ctx context.Context, kind, in string, each int, value any) error {
 	const batchSize = 16
 	var all errgroup.Group
 	all.SetLimit(200)
 	for batch := 0; batch*batchSize < each; batch++ {
 		for r, region := range c.regions {
+			via := c.proxies[r*c.options.proxies+batch%c.options.proxies]
+			if !via.is(in) {
+				continue
+			}
 			put := map[string]any{}
 			for i := batch * batchSize; i < min(each, (batch+1)*batchSize); i++ {
 				put[key(kind, i, region)] = value
 			}
 			all.Go(func() error {
-				_, err := c.proxies[r*c.options.proxies+batch%c.options.proxies].usual.Txn(ctx, client.Txn{Put: put})
+				_, err := via.usual.Txn(ctx, client.Txn{Put: put})
 				return err
 			})
 		}

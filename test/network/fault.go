@@ -78,7 +78,9 @@ func upload(ctx context.Context, p *proxy) {
 
 // namedIn reports whether a status says what it should of the fault. A proxy that is cut from all has no detour, and so is in no broken pair.
 func (f fault) namedIn(s client.Status) bool {
-	return !slices.Contains([]string{"cut", "oneway", "mtu"}, f.kind) || f.a == "all" || f.b == "all" || slices.ContainsFunc(s.Warnings, func(w client.Warning) bool {
-		return w.Cause == "broken_link" && strings.Contains(w.Problem, f.a) && strings.Contains(w.Problem, f.b)
+	breaksAPair := f.kind == "mtu" || (f.kind == "cut" || f.kind == "oneway") && f.a != "all" && f.b != "all"
+	return !breaksAPair || slices.ContainsFunc(s.Warnings, func(w client.Warning) bool {
+		names := func(end string) bool { return end == "all" || strings.Contains(w.Problem, end) }
+		return w.Cause == "broken_link" && names(f.a) && names(f.b)
 	})
 }

@@ -26,10 +26,10 @@ import (
 )
 
 type options struct {
-	program, regions, initFlags, mix, tcp, fault string
-	proxies, objects, valueSize, counters        int
-	rate, far, mbit, loss, growth                float64
-	buffer, before, during, limit, step          time.Duration
+	program, regions, initFlags, mix, tcp, fault, objectsIn string
+	proxies, objects, valueSize, counters                   int
+	rate, far, mbit, loss, growth                           float64
+	buffer, before, during, limit, step                     time.Duration
 }
 
 func parseFlags() (o options) {
@@ -38,6 +38,7 @@ func parseFlags() (o options) {
 	flag.IntVar(&o.proxies, "proxies", 2, "proxies in each region")
 	flag.StringVar(&o.initFlags, "init", "", "more flags for fletch init")
 	flag.IntVar(&o.objects, "objects", 0, "idle objects for each shelf")
+	flag.StringVar(&o.objectsIn, "objects-in", "all", "the region whose shelves get those")
 	flag.IntVar(&o.valueSize, "value", 200, "bytes in each of those")
 	flag.IntVar(&o.counters, "counters", 100, "counters in each region")
 	flag.Float64Var(&o.rate, "rate", 100, "operations a second, open loop")

@@ -35,18 +35,21 @@ func TestABadNetworkCostsTwoSecondsAtMost(t *testing.T) {
 		t.Skip("`make stress` runs this")
 	}
 	runCases(t, map[string]string{
-		"a lost region":                     lostRegion,
-		"a lost region, with BBR":           lostRegion + "-tcp bbr",
-		"a lost region, with loss":          lostRegion + "-mbit 0 -loss 1",
-		"a lost region, at 100 Mbit":        lostRegion + "-mbit 100",
-		"a lost region, at 1,000 Mbit":      lostRegion + "-mbit 1000",
-		"a lost region, with deep queues":   lostRegion + "-buffer 1s",
-		"a drain":                           lostRegion + "-fault drain:tokyo",
-		"a cut between neighbours":          neighbours + "-fault cut:osaka-1:osaka-2",
-		"one way between neighbours":        neighbours + "-fault oneway:osaka-1:osaka-2",
-		"a cut between two regions":         twoRegions + "-fault cut:osaka:tokyo",
-		"large packets between two regions": twoRegions + "-fault mtu:osaka:tokyo",
-		"ten minutes of visits, then loss":  "-counters 30 -mix visit -rate 200 -before 10m -growth 1.2 -fault loss:1 -during 30s",
+		"a lost region":                      lostRegion,
+		"a lost region, with BBR":            lostRegion + "-tcp bbr",
+		"a lost region, with loss":           lostRegion + "-mbit 0 -loss 1",
+		"a lost region, at 100 Mbit":         lostRegion + "-mbit 100",
+		"a lost region, at 1,000 Mbit":       lostRegion + "-mbit 1000",
+		"a lost region, with deep queues":    lostRegion + "-buffer 1s",
+		"a drain":                            lostRegion + "-fault drain:tokyo",
+		"a cut between neighbours":           neighbours + "-fault cut:osaka-1:osaka-2",
+		"one way between neighbours":         neighbours + "-fault oneway:osaka-1:osaka-2",
+		"a cut between two regions":          twoRegions + "-fault cut:osaka:tokyo",
+		"large packets between two regions":  twoRegions + "-fault mtu:osaka:tokyo",
+		"large packets of one proxy":         "-regions osaka,tokyo,seoul -mix write,pair,visit,read -far 0.5 -rate 300 -before 4s -during 25s -fault mtu:tokyo-1:all",
+		"large writes":                       "-mbit 20 -fault upload:osaka-1",
+		"a drain, with loss and deep queues": "-regions osaka,tokyo,seoul,frankfurt -mix write,pair,visit -far 0.3 -objects 8000 -value 900 -before 4s -mbit 20 -loss 2 -buffer 1s -fault drain:tokyo",
+		"ten minutes of visits, then loss":   "-counters 30 -mix visit -rate 200 -before 10m -growth 1.2 -fault loss:1 -during 30s",
 	})
 }
 

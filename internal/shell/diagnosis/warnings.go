@@ -94,7 +94,7 @@ func linkWarnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning
 	slices.Sort(pairs)
 	return []client.Warning{{
 		Cause:   "broken_link",
-		Problem: fmt.Sprintf("The network is broken from %s. Their messages go round through other proxies, which is slower.", enumerate(pairs)),
+		Problem: fmt.Sprintf("The network is broken from %s. Their messages go round through other proxies if they can, which is slower.", enumerate(pairs)),
 		Advice:  "Check the routes, firewalls and packet sizes (MTU) between their peer ports, in both directions.",
 	}}
 }

@@ -59,13 +59,14 @@ func (d *detour) answered(via *peer, now time.Duration) {
 	d.via, d.found, d.misses = via, now, 0
 }
 
-// Detoured lists the proxies that answer only by a detour, and have for longer than a passing stall would last.
+// Detoured lists the proxies that answer only by a detour or in small packets, and have for longer than a passing stall would last.
 func (l *Links) Detoured() (ids []object.ProxyID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.now()
 	for _, p := range l.table.peers {
-		if p.detour.open(now) && now-p.detour.since > deadAfter && (p.conn == nil || now-p.conn.ponged > deadAfter && p.conn.overdue) {
+		unlinked := p.conn == nil || now-p.conn.ponged > deadAfter && p.conn.overdue
+		if unlinked && p.detour.open(now) && now-p.detour.since > deadAfter || p.losesLargePackets(now) {
 			ids = append(ids, p.id)
 		}
 	}
@@ -80,6 +81,7 @@ func (s *sender) seek(target *peer, now time.Duration) {
 	}
 	d.sought = now
 	d.misses++
+	s.padIfAtFault(target, now)
 	candidates := []*peer{d.via}
 	if !d.answeredWithin(detourDoubted, now) {
 		candidates = s.table.candidates(target, d.misses > 1 && d.misses <= 1+wideSearches)

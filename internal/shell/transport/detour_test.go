@@ -145,3 +145,15 @@ func TestSnapshotsAndQuestionsGoAroundABrokenPair(t *testing.T) {
 		return slices.ContainsFunc(to.from(from), func(m *replica.Message) bool { return m.Snapshot != nil && bytes.Equal(m.Snapshot.Data, data) })
 	})
 }
+
+func TestLinksThatStallInTwoRegionsHaveAllOthersTriedWithLargePackets(t *testing.T) {
+	table := newTable(nil, 2, 3, 4, 5)
+	s, now := &sender{base: table.base, table: table}, table.now()+2*brokenAfter
+	for _, id := range []object.ProxyID{3, 4, 2} {
+		table.peer(id).conn.overdue = true
+		s.padIfAtFault(table.peer(id), now)
+		if padded := table.peer(5).conn.padded != 0; padded != (id == 2) {
+			t.Errorf("after the link to %d has stalled, a healthy one is padded: %v", id, padded)
+		}
+	}
+}

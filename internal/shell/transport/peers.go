@@ -46,13 +46,14 @@ type peer struct {
 	cut      bool // by emulation
 	stalled  bool // its last link ended while it was overdue
 
-	conn     *conn
-	dialing  time.Duration // since when, or 0
-	greeting bool          // a hello is out on a connection that this proxy dialed
-	failed   time.Duration // when it last failed to connect or to answer
-	bulk     *bulkQueue
-	arrival  *arrival // the last snapshot from it
-	detour   detour
+	conn      *conn
+	dialing   time.Duration // since when, or 0
+	greeting  bool          // a hello is out on a connection that this proxy dialed
+	failed    time.Duration // when it last failed to connect or to answer
+	onlySmall time.Duration // when it was last found that only small packets reach it
+	bulk      *bulkQueue
+	arrival   *arrival // the last snapshot from it
+	detour    detour
 }
 
 // region is the members of one region, and this proxy's ways to them.

@@ -81,6 +81,7 @@ type sender struct {
 	pace        atomic.Int64 // see Links.SetPace
 	dirty       []*conn
 	parked      parkedFrames
+	stalled     *peer         // whose link was lately found broken
 	lingerer    *time.Timer   // flushes the links that linger
 	lingerUntil time.Duration // when it is set to do that
 }
