@@ -136,7 +136,6 @@ func TestARetiringShelfSoonUsesFastLinks(t *testing.T) {
 		})
 		s.Machine("seoul-1").Command(atlas.Command{Leave: []string{"osaka-2"}, Retire: true}, sim.Timeout, func(node.CommandResult) {})
 		s.Advance(30 * time.Second)
-		t.Log(given, last-first)
 		if given < 150 || last-first > time.Second {
 			t.Errorf("%d objects left in %v", given, last-first)
 		}

@@ -85,9 +85,8 @@ func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
 	b.afterFlush(func(way time.Duration) { b.confirm(self, step, way) })
 	if b.asksForFlush(to) {
 		b.stepsFor(to).Sent(step, bytes, b.env.Now)
-		b.pipeline.OnCommit(NewEntry, func() { // so that it follows the parcel
-			b.router.SendToShelf(&wire.Flush{From: self, To: to, Term: b.pipeline.Term, Step: step, Way: b.roundTrip(b.router.Holder(to))})
-		})
+		ask := &wire.Flush{From: self, To: to, Term: b.pipeline.Term, Step: step, Way: b.roundTrip(b.router.Holder(to))}
+		b.pipeline.OnCommit(Urgent, func() { b.router.SendToShelf(ask) }) // so that it follows the parcel
 	}
 }
 

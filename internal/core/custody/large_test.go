@@ -129,3 +129,15 @@ func TestARetiringShelfWaitsForItsSuccessorsFollowers(t *testing.T) {
 		t.Errorf("it gives %d objects, %d once those are taken, and %d once they are flushed", first, afterTake, afterFlush)
 	}
 }
+
+func TestAFlushOfAnIdleShelfTakesACommitLikeAnyOther(t *testing.T) {
+	r := lead(crowded(t, 1, 0), 1)
+	r.commitAll()
+	r.Receive(&wire.Flush{From: halfway, To: here, Step: 1})
+	r.Release()
+	early := len(sent[*wire.Flushed](r))
+	r.commitAll()
+	if late := len(sent[*wire.Flushed](r)); early != 0 || late != 1 {
+		t.Errorf("it is answered %d times before a commit, and %d after", early, late)
+	}
+}

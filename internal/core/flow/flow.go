@@ -23,6 +23,8 @@ const (
 	creep, creepEvery = Target / 2, 5 * time.Second
 	// calmTrips is how many round trips must pass without a queue before a window doubles again. Doubling overshoots by a round trip.
 	calmTrips = 4
+	// mostNoise bounds the delay that is put down to the machines on the way.
+	mostNoise = 3 * Target
 )
 
 // Window bounds the bytes that one sender has under way. The zero value is ready to use, and starts at Least.
@@ -38,6 +40,8 @@ type Window struct {
 	stuck        time.Duration // how long it has been at Least
 	// recent has the last round trips. Their least counts, since a queue delays them all and a hiccup only some.
 	recent [3]time.Duration
+	// fall is by how much a round trip is shorter than the one before, on average. One that is longer counts as 0.
+	fall time.Duration
 }
 
 // Over returns a window for a way whose round trip without a queue is known. A sender that found
@@ -62,7 +66,7 @@ func (w *Window) Confirmed(bytes int, took time.Duration) {
 	took = w.filter(max(took, 1))
 	w.noteStuck(bytes, took)
 	w.base = min(cmp.Or(w.base, took), took)
-	queue, growth := took-w.base, bytes
+	queue, growth := took-w.base-w.noise(), bytes
 	w.wary = max(w.wary-bytes, 0)
 	if queue > Target/2 {
 		w.wary = calmTrips * w.Size()
@@ -85,9 +89,15 @@ func (w *Window) noteStuck(bytes int, took time.Duration) {
 }
 
 func (w *Window) filter(took time.Duration) time.Duration {
+	w.fall += (max(w.recent[0]-took, 0) - w.fall) / 16
 	w.recent = [...]time.Duration{took, cmp.Or(w.recent[0], took), cmp.Or(w.recent[1], took)}
 	return slices.Min(w.recent[:])
 }
+
+// noise is the delay that syncs, batches and busy processors add by chance. It does not shrink with the window, so a sender that
+// took it for a queue would crawl on an empty link. A queue changes little from one round trip to the next, and noise does:
+// delays that are spread evenly over some range fall by a sixth of it on average. The budget has room for a little.
+func (w *Window) noise() time.Duration { return min(max(6*w.fall-Target/2, 0), mostNoise) }
 
 // Lost gives up on all that is under way, and starts again at Least.
 func (w *Window) Lost() { *w = Over(w.base) }

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -73,5 +74,19 @@ func TestStepsThatAreNeverConfirmedDoNotStopTheirSender(t *testing.T) {
 	s.Sent(1, s.Room(time.Second), time.Second)
 	if early, late := s.Room(2*time.Second), s.Room(2*time.Second+Patience); early != 0 || late != Least {
 		t.Errorf("there is room for %d bytes, and later for %d", early, late)
+	}
+}
+
+func TestAWindowOpensOnAnEmptyLinkBetweenBusyMachines(t *testing.T) {
+	w, random := Over(150*time.Millisecond), rand.New(rand.NewPCG(1, 2))
+	for trips := 0; w.Size() < Most; trips++ {
+		piece := w.Room() / 3
+		w.Sent(3 * piece)
+		for range 3 {
+			w.Confirmed(piece, time.Duration(150+random.IntN(100))*time.Millisecond)
+		}
+		if trips > 20 {
+			t.Fatalf("after 20 round trips its size is %d", w.Size())
+		}
 	}
 }

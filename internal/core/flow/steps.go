@@ -29,10 +29,13 @@ func (s *Steps) Room(now time.Duration) int {
 }
 
 // RoomEach is Room for a sender that takes a step at intervals. It spreads the window
-// over a round trip, since one that left all at once would be a queue by itself.
+// over a round trip, since one that left all at once would be a queue by itself. One that is doubling takes half as long.
 func (s *Steps) RoomEach(interval, now time.Duration) int {
-	room := s.Room(now)
-	return min(room, max(Least, int(int64(s.window.Size())*int64(2*interval)/int64(max(s.window.base, interval)))))
+	room, share := s.Room(now), 2*interval
+	if s.window.wary > 0 {
+		share = interval
+	}
+	return min(room, max(Least, int(int64(s.window.Size())*int64(share)/int64(max(s.window.base, interval)))))
 }
 
 // Sent counts a step that leaves.
