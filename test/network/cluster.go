@@ -195,6 +195,14 @@ func (c *cluster) status(ctx context.Context) (client.Status, error) {
 	return c.anyLive().usual.Status(ctx)
 }
 
+// completeStatus goes past the proxies that cannot reach the atlas's leader.
+func (c *cluster) completeStatus(ctx context.Context) (s client.Status) {
+	for i := 0; i < len(c.proxies) && !s.Complete; i++ {
+		s, _ = c.proxies[i].alone.Status(ctx)
+	}
+	return s
+}
+
 func (c *cluster) settle(ctx context.Context) error {
 	return eventually(ctx, func() error {
 		if s, err := c.status(ctx); !s.Settled || len(s.Shelves) != len(c.proxies) {

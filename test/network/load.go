@@ -94,7 +94,7 @@ func play(ctx context.Context, c *cluster) (*record, error) {
 		r.played = append(r.played, op)
 		all.Go(func() error { op.do(finishing, began); return nil })
 	}
-	r.status, _ = c.status(ctx)
+	r.status = c.completeStatus(ctx)
 	c.wan.weather.Store(&weather{})
 	if err := cmp.Or(all.Wait(), ctx.Err()); err != nil {
 		return nil, err

@@ -81,7 +81,7 @@ func (s *sender) seek(target *peer, now time.Duration) {
 	}
 	d.sought = now
 	d.misses++
-	s.padIfAtFault(target, now)
+	s.padSuspects(target, now)
 	candidates := []*peer{d.via}
 	if !d.answeredWithin(detourDoubted, now) {
 		candidates = s.table.candidates(target, d.misses > 1 && d.misses <= 1+wideSearches)

@@ -148,12 +148,15 @@ func TestSnapshotsAndQuestionsGoAroundABrokenPair(t *testing.T) {
 
 func TestLinksThatStallInTwoRegionsHaveAllOthersTriedWithLargePackets(t *testing.T) {
 	table := newTable(nil, 2, 3, 4, 5)
-	s, now := &sender{base: table.base, table: table}, table.now()+2*brokenAfter
+	table.atlas.Format.InUse = framePadding.Since()
+	s, now := &sender{base: table.base, table: table, output: &tape{}}, table.now()+2*brokenAfter
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, id := range []object.ProxyID{3, 4, 2} {
-		table.peer(id).conn.overdue = true
-		s.padIfAtFault(table.peer(id), now)
-		if padded := table.peer(5).conn.padded != 0; padded != (id == 2) {
-			t.Errorf("after the link to %d has stalled, a healthy one is padded: %v", id, padded)
+		s.bypass(table.peer(id).conn, now)
+		s.padSuspects(table.peer(id), now)
+		if own, other := table.peer(id).conn.padded != 0, table.peer(5).conn.padded != 0; !own || other != (id == 2) {
+			t.Errorf("after the link to %d has stalled, it is padded: %v, and a healthy one: %v", id, own, other)
 		}
 	}
 }

@@ -55,9 +55,9 @@ func (p *peer) losesLargePackets(now time.Duration) bool {
 	return p.conn == nil && p.onlySmall != 0 && now-p.onlySmall < 2*handshakeTimeout
 }
 
-// padIfAtFault pads all links if those to two regions have stalled, since the fault is then probably at this end. A link that has
+// padSuspects pads all links if those to two regions have stalled, since the fault is then probably at this end. A link that has
 // carried only small packets so far would otherwise fail later, and meanwhile keep the quorum of a leader that few can reach.
-func (s *sender) padIfAtFault(target *peer, now time.Duration) {
+func (s *sender) padSuspects(target *peer, now time.Duration) {
 	stalled := func(p *peer) bool { return p.conn != nil && p.broken(now) }
 	if !stalled(target) {
 		return
@@ -66,7 +66,7 @@ func (s *sender) padIfAtFault(target *peer, now time.Duration) {
 		s.stalled = target
 	} else if other.region != target.region {
 		for _, p := range s.table.peers {
-			if p.healthy() {
+			if p.linked() {
 				s.pad(p.conn, now)
 			}
 		}

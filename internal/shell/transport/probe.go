@@ -133,9 +133,11 @@ func (l *Links) Doubt(id object.ProxyID) {
 	}
 }
 
-// bypass makes a link overdue.
+// bypass makes a link overdue. If the other end has lost a large packet, the padding fails this direction too.
+// Small heartbeats would otherwise keep a leader in office that hears nobody.
 func (s *sender) bypass(c *conn, now time.Duration) {
 	c.overdue = true
+	s.pad(c, now)
 	s.reroute(c, now)
 	s.flush()
 }
