@@ -77,7 +77,7 @@ func (im *Import) send(ctx context.Context, rows *survey) error {
 		pace = rate.NewLimiter(rate.Limit(im.Rate), im.Rate/100+1)
 	}
 	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(im.Parallel)
+	underWay := newWindow(im.Parallel)
 	count, skipped := 0, im.state.Done
 	err := im.Each(func(row Row) error {
 		if row.Problem != nil || rows.refusals[region(row.Key)] != nil {
@@ -86,8 +86,12 @@ func (im *Import) send(ctx context.Context, rows *survey) error {
 		if count++; count <= skipped {
 			return nil
 		}
-		number := count
-		writers.Go(func() error { return im.importRow(ctx, number, row) })
+		number, leave := count, underWay.enter()
+		writers.Go(func() error {
+			began := time.Now()
+			defer func() { leave(time.Since(began)) }()
+			return im.importRow(ctx, number, row)
+		})
 		return pace.Wait(ctx)
 	})
 	if failed := writers.Wait(); failed != nil {
