@@ -14,7 +14,7 @@ import (
 const (
 	// maxFlushes bounds the flushes that wait for followers. The senders of further ones time out.
 	maxFlushes = 4096
-	// largeWriteCredit is how far clients' writes may exceed the window. Somebody waits for those, so a few need not wait for it to open.
+	// largeWriteCredit is how many bytes of clients' writes may always be under way. Somebody waits for those, so a few need not wait for the window to open.
 	largeWriteCredit = 256 << 10
 )
 
@@ -71,7 +71,8 @@ func (b *bulk) BulkRoom(to object.ShelfID) int {
 
 // HasRoomForLargeWrite reports whether the links to the followers can take one. It then counts as bulk for this shelf.
 func (b *bulk) HasRoomForLargeWrite() bool {
-	return b.stepsFor(b.pipeline.ID()).Room(b.env.Now)+largeWriteCredit > 0
+	own := b.stepsFor(b.pipeline.ID())
+	return own.Room(b.env.Now) > 0 || own.Flying() < largeWriteCredit
 }
 
 // BulkSent counts a step that has just been made in the draft, or sent.

@@ -38,6 +38,9 @@ func (s *Steps) RoomEach(interval, now time.Duration) int {
 	return min(room, max(Least, int(int64(s.window.Size())*int64(share)/int64(max(s.window.base, interval)))))
 }
 
+// Flying is how many bytes are under way.
+func (s *Steps) Flying() int { return s.window.flying }
+
 // Sent counts a step that leaves.
 func (s *Steps) Sent(number uint64, bytes int, now time.Duration) {
 	if len(s.flying) == 0 {
