@@ -49,7 +49,37 @@ The price is that those connections are not relayed: a proxy that cannot reach a
 | Lag at p99, ms | | 165, 149, 164 |
 
 The noise in CPU is larger than the feed's cost, and at this load much of the cost is fixed, so a full proxy may show more. An earlier run, in which those cores were overloaded, had a lag of 805 ms.
-Through a shortened `rough-day` it was 1.3 s at p99, and 11 s across the power cut. One hot block, whose writes no longer merge, and 40 regions were not measured.
+Through a shortened `rough-day` it was 1.3 s at p99, and 11 s across the power cut. 40 regions were not measured.
 
 One consumer read those runs' 40,000 changes again at 100,000 to 134,000 a second. `fletch feed follow` wrote 400,000 as JSON lines in 3.6 s. That was 5.2 s before the client
 fetched a page while decoding the last, and the lines got a faster encoder. Those two were not measured apart.
+
+## On a quiet machine
+`peak` on 24 proxies at 30,000 operations a second took 509 µs an operation, with a feed and without. Checkouts' p99 was 207 ms against 199, and the lag 409 ms at p99.
+
+**One hot block** is the worst case, since its writes no longer merge. These are four pairs of runs, side by side, of
+`hot-block --regions 5 --proxies 2 --scale 0.01 --seconds 0.4 --shop plain`, with 5,000 operations a second on the block.
+
+| | No feed | A feed |
+|---|---|---|
+| CPU for an operation, µs | 548, 547, 553, 563 | 551, 561, 564, 559 |
+| Checkouts' p99, ms | 358, 356, 339, 343 | 369, 370, 345, 362 |
+| Wide-area bytes for an operation | 2,401, 2,385, 2,436, 2,418 | 2,589, 2,604, 2,609, 2,599 |
+| Lag at p99, ms | | 305, 304, 295, 321 |
+
+So p99 is not quite unchanged: it was 2% to 6% longer in each pair. The consumer runs in the lab's process, on the cluster's six cores, and its share of that was not separated.
+
+**Without a feed,** no sample of a hot holder's profile was in the code of feeds or erasure. It had 174, so that only puts the cost under about 2%. No file is made and no message sent.
+
+## A page for each round trip
+From those 24 proxies one consumer read only 70,000 changes a second, though it had read 134,000 from six in Asia. A page waits for its farthest keeper, and the next needs its cursor.
+So the limit was 4 MiB for each round trip across the world.
+
+| Option | |
+|---|---|
+| The proxy reads ahead | Not built. Each shelf's next question still needs its last answer, and the proxy would have to remember consumers |
+| Always 16 MiB | Four consumers would fill a proxy's room for pages, even while they only poll. And over 10 Mbit/s even 4 MiB never arrives within a keeper's two seconds |
+| **What the consumer read in a second** | Chosen. The cursor carries the last page's size and time, so every client gains, and a slow way or a retry gets less |
+
+The same run then read 147,000 a second. Its host took a tenth of the processors' time, and the lag was 894 ms at p99. From ten proxies, a consumer read 184,000 to 210,000.
+The price is memory: a page of 16 MiB is two or three times that as JSON.

@@ -40,7 +40,17 @@ On a good day, a busy direct link carries a pong every 300 ms, and a busy relay'
 Snapshots and questions have connections of their own, which go through a tunnel at the detour's first proxy. That fails if this proxy cannot dial the target itself. A frame takes one detour at most, so a pair that only a chain of broken pairs connects stays apart.
 The simulator only imitates detours (`Cluster.Break`), since it does not run the transport.
 
-A proxy that loses its large packets to all others has no detour. A tester saw a wait of 3.6 s then, and the status did not name it (`-regions osaka,tokyo,seoul -fault mtu:tokyo-1:all`). That was not traced.
-
 **Lots were too slow.** Where only one of six other regions had a way, the search often found it after the frames for it had expired: 13 of 135 runs of that test failed.
 The three searches after a first that fails now try every region, and none of 144 did.
+
+## A proxy that loses all its large packets
+It has no detour, so its shelves must fail over. That took up to 4.3 s, where a clean cut takes 0.9 s, and the status showed only a proxy that was down.
+
+Each direction of each link fails only at its own first large packet. My first guess was that the links which still worked kept the leader's quorum. So a proxy whose links to two regions
+have stalled pads all the others. That alone gave 1.1, 3.3 and 4.3 s. The logs then showed a follower that had heard the leader for two seconds longer than the leader had heard it.
+A deaf leader's small heartbeats still got out, so nobody campaigned until it had stepped down. An overdue link is now padded too, which fails its other direction.
+Eight runs on a quiet machine then gave 1.3 to 1.8 s. With three such clusters on three shared cores of an overloaded machine, waits were 2 to 18 s, and in the worst runs all six proxies were unfit.
+The price is 9 kB on an overdue link, at most every 3 s.
+
+To others such a proxy looks like a paused one, which also takes connections and says nothing. So a handshake that stalls is tried again with segments of 1,200 bytes, and if only that one passes, the status names the pair.
+Keeping that connection as the link was not built: snapshots and questions would need small packets too, and something would have to bring large ones back.

@@ -23,5 +23,26 @@ its own replicas for any that are left.
 A proxy that was away has feed files with the values, and would serve them and give them to others. So it must find the erasure when it returns.
 Keeping each for as long as its feeds keep changes would put a week of customers' keys into every atlas.
 
-## What is not achieved
-Memory. The value becomes unreachable, but Go does not zero what it frees, and scratch buffers keep their last contents. No test looks at a core dump, and the manual does not promise it.
+## Memory: not achieved without a restart
+The goal was that no running proxy has the value in its memory. It becomes unreachable, but Go does not zero what it frees, and buffers keep their last contents.
+
+Two marked values, of 26 bytes and of 3 kB, were written to six real proxies with a feed, read from three regions and erased. Then all the proxies' writable memory was searched.
+Each row adds to the one before, and all six proxies still had copies in each but the last.
+
+| | Copies |
+|---|---|
+| Before the erasure | 755 to 862 |
+| `erase --wait`, with two collections in the scrub, which empty the pools | 450 |
+| `GODEBUG=clobberfree=1`, so that the collector overwrites all that it frees | 283 and 336 |
+| Every link between proxies broken and made anew, and a second scrub | 59 |
+| A rolling restart, without any of those additions (one value of 28 bytes) | 0 |
+
+I had guessed that freed memory was the problem, and that one switch would end it. It was under two fifths. Most copies were in the live buffers of connections:
+crypto/tls decrypts in place, in a buffer that it keeps and does not expose. After the first scrub some were also outside Go's heap, where Pebble has its memory.
+The last 59 were not traced one by one. Entries, the log and feeds each have a scratch buffer.
+
+So the promise would take a debugging switch of the runtime, new connections for all peers and watchers twice an hour, and a hook in every reused buffer, also in each that is added later.
+Stacks and saved registers would remain. No part of that was kept, since 59 copies betray an address as well as 450 do.
+
+A new process is the only thing that is certain. A proxy could restart itself after each scrub, but 400 of them would then hand over a shelf and drop their watchers every four seconds, during sales too.
+So the operator chooses the time, and `TestAnErasedKeyIsInNoMemoryAfterARollingRestart` shows that it is enough: no file and no peer brings the value back.

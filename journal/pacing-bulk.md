@@ -49,8 +49,26 @@ Processors were short in those runs, and a window takes a wait for a processor f
 
 **A good day.** `peak` on 24 real proxies and a quiet machine took 948, 968 and 989 µs an operation with this, detours and lighter receipts together, and 901, 934 and 957 without.
 
-## What is not paced or resumed
-A snapshot starts again under a new leader, whose state is another. Clients' large writes are not bulk, since somebody waits for them.
-Eight puts of 200 kB at a time still make small writes wait up to 2.4 s at 20 Mbit/s, and heartbeats wait behind them too.
+## Retirement on fast links
+After a lost region, retirement took three times as long as before it was paced. A trace of each step showed two causes.
 
-A tester drained a region over links of 20 Mbit/s that also had 2% of loss and queues of a second. An operation in the drain's first second waited 2.8 s. That was not traced.
+- **A give's two flushes came one after the other,** first the giver's and then the taker's, so the window doubled half as often as it could. Each shelf's log now has a window, and both are flushed at once.
+  By itself, that moved 100,000 objects in about 6.5 s on three shared cores, where 55,000 had taken 12 s.
+- **Noise passed for a queue.** A flush goes through three syncs and half a dozen rounds of other proxies. One window stayed near 200 KiB for four seconds, with round trips 30 ms over the shortest, whatever its size.
+  Halving each tick's step did not help by itself (11 s, on a busier machine). A fixed allowance would have starved snapshots on narrow links.
+  So a window now measures its noise, by how far round trips fall from one to the next, and allows up to 90 ms for it. That gave about 5.5 s.
+
+On a quiet machine, 1261a67a showed objects still to move for 4.5 s in two runs, and for 6 s in one whose host took time. Now that is 5, 5.5 and 5.5 s.
+The second that is left is the window's start from 16 KiB. A larger start would cost seconds on a lossy link, which at first looks just like a fast one.
+
+## Clients' large writes
+Eight puts of 200 kB at a time made small writes wait 2.4 s at 20 Mbit/s. Letting small messages overtake on the link would not do, since a small write comes after the large ones in its shelf's log.
+The holder already had a throttle for large operations, but its input was a fixed 64 MiB a second. Writes of over about 20 KiB now also need room in the window of their shelf's log, and wait outside the log.
+
+Somebody waits for these, so 256 KiB may always be under way. With that on top of the window, the longest wait was 1.0 to 1.8 s in four runs.
+
+## What is not paced or resumed
+A snapshot starts again under a new leader, whose state is another. Smaller writes are not paced, and enough of them fill a narrow link.
+
+A tester drained a region over links of 20 Mbit/s that also had 2% of loss and queues of a second, and an operation waited 2.8 s. That was not traced, and has not come again:
+since both shelves are flushed at once, four runs gave 0.8 to 1.1 s. The same links without a drain gave 0.9 s. `make stress` has the case.

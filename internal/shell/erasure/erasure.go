@@ -1,7 +1,8 @@
 // Package erasure rids a proxy of the values that have been deleted or overwritten.
 //
-// It promises that such a value leaves a running proxy's files, and all that it keeps in memory, within
-// Config.Within. And a proxy says that it has done an atlas.Erasure only once that key's values have, from its feeds too.
+// It promises that such a value leaves a running proxy's files, states and logs within Config.Within. And a proxy says
+// that it has done an atlas.Erasure only once that key's values have, from its feeds too. Freed memory and the unused
+// ends of buffers may keep its bytes until the process ends: journal/erasure.md says why.
 //
 // An old value is in three kinds of place:
 //
