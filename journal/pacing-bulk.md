@@ -63,7 +63,8 @@ The second that is left is the window's start from 16 KiB. A larger start would 
 
 ## Clients' large writes
 Eight puts of 200 kB at a time made small writes wait 2.4 s at 20 Mbit/s. Letting small messages overtake on the link would not do, since a small write comes after the large ones in its shelf's log.
-The holder already had a throttle for large operations, but its input was a fixed 64 MiB a second. Writes of over about 20 KiB now also need room in the window of their shelf's log, and wait outside the log.
+The holder already had a throttle for large operations, but its input was a fixed 64 MiB a second. Writes of over about 20 KiB now also need room in a window, and wait outside the log.
+At first they shared that of gives, which waits for all followers. One follower that got no appends then held up every large write, so they now count only until they commit.
 
 Somebody waits for these, so 256 KiB may always be under way. With that on top of the window, the longest wait was 1.0 to 1.8 s in four runs.
 

@@ -41,6 +41,8 @@ type bulk struct {
 	steps   map[object.ShelfID]*flow.Steps // by the shelf whose log they go through
 	last    uint64                         // the number of the last step, for any shelf
 	flushes []flush                        // oldest first
+	// largeWrites are under way only until they commit, so that no client waits for a slow follower.
+	largeWrites flow.Steps
 }
 
 type flush struct {
@@ -69,10 +71,17 @@ func (b *bulk) BulkRoom(to object.ShelfID) int {
 	return room
 }
 
-// HasRoomForLargeWrite reports whether the links to the followers can take one. It then counts as bulk for this shelf.
+// HasRoomForLargeWrite reports whether the links to a quorum can take one.
 func (b *bulk) HasRoomForLargeWrite() bool {
-	own := b.stepsFor(b.pipeline.ID())
-	return own.Room(b.env.Now) > 0 || own.Flying() < largeWriteCredit
+	return b.largeWrites.Room(b.env.Now) > 0 || b.largeWrites.Flying() < largeWriteCredit
+}
+
+// NoteLargeWrite counts one that joins the next entry.
+func (b *bulk) NoteLargeWrite(bytes int) {
+	b.last++
+	step := b.last
+	b.largeWrites.Sent(step, bytes, b.env.Now)
+	b.pipeline.OnCommit(NewEntry, func() { b.largeWrites.Confirmed(step, b.env.Now) })
 }
 
 // BulkSent counts a step that has just been made in the draft, or sent.
@@ -120,7 +129,7 @@ func (b *bulk) roundTrip(to object.ProxyID) time.Duration {
 // afterFlush has advance call then, once the followers have all changes so far. It always waits for a new entry.
 // Otherwise a flush that found the shelf idle would skip a round trip, and all later ones would seem to have queued.
 func (b *bulk) afterFlush(then func(way time.Duration)) {
-	b.pipeline.OnCommit(NewEntry, func() {
+	startFlush := func() {
 		index, followers := b.group.Flush()
 		f := flush{index: index, then: then}
 		for _, id := range followers {
@@ -129,7 +138,8 @@ func (b *bulk) afterFlush(then func(way time.Duration)) {
 		if len(b.flushes) < maxFlushes {
 			b.flushes = append(b.flushes, f)
 		}
-	})
+	}
+	b.pipeline.OnCommit(NewEntry, startFlush)
 }
 
 func (b *bulk) advance() {

@@ -18,9 +18,8 @@ type limits struct {
 
 // links is what limits needs of the leader. All later writes wait behind a large one that is in the log, so it waits outside.
 type links interface {
-	ID() object.ShelfID
 	HasRoomForLargeWrite() bool
-	BulkSent(to object.ShelfID, bytes int)
+	NoteLargeWrite(bytes int)
 }
 
 // decision is what limits says of an operation's effects.
@@ -49,7 +48,7 @@ func (l *limits) admit(r *wire.OpRequest, before []object.Value, effects *object
 		return throttled
 	}
 	if largeWrite(r.Op, moved) {
-		l.links.BulkSent(l.links.ID(), moved/(2*l.env.View.Settings.Replicas-1)) // about what each follower is sent
+		l.links.NoteLargeWrite(moved / (2*l.env.View.Settings.Replicas - 1)) // about what each follower is sent
 	}
 	return admitted
 }

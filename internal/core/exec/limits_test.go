@@ -67,6 +67,5 @@ func TestOnlyAFullReplicaHoldsUpACallForTheFollowUpsThatItMakes(t *testing.T) {
 
 type wideLinks struct{}
 
-func (wideLinks) ID() object.ShelfID           { return 1 }
-func (wideLinks) HasRoomForLargeWrite() bool   { return true }
-func (wideLinks) BulkSent(object.ShelfID, int) {}
+func (wideLinks) HasRoomForLargeWrite() bool { return true }
+func (wideLinks) NoteLargeWrite(int)         {}
