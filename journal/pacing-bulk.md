@@ -57,6 +57,7 @@ After a lost region, retirement took three times as long as before it was paced.
 - **Noise passed for a queue.** A flush goes through three syncs and half a dozen rounds of other proxies. One window stayed near 200 KiB for four seconds, with round trips 30 ms over the shortest, whatever its size.
   Halving each tick's step did not help by itself (11 s, on a busier machine). A fixed allowance would have starved snapshots on narrow links.
   So a window now measures its noise, by how far round trips fall from one to the next, and allows up to 90 ms for it. That gave about 5.5 s.
+  Only gives and loads do so: a follower's backlog took its own large pieces for noise, and made a queue of 620 ms.
 
 On a quiet machine, 1261a67a showed objects still to move for 4.5 s in two runs, and for 6 s in one whose host took time. Now that is 5, 5.5 and 5.5 s.
 The second that is left is the window's start from 16 KiB. A larger start would cost seconds on a lossy link, which at first looks just like a fast one.

@@ -57,7 +57,7 @@ func newBulk(e *env.Env, router *locate.Router, p *pipeline, group flusher) bulk
 
 func (b *bulk) stepsFor(to object.ShelfID) *flow.Steps {
 	if b.steps[to] == nil {
-		b.steps[to] = &flow.Steps{}
+		b.steps[to] = flow.ThroughLogs()
 	}
 	return b.steps[to]
 }

@@ -42,6 +42,8 @@ type Window struct {
 	recent [3]time.Duration
 	// fall is by how much a round trip is shorter than the one before, on average. One that is longer counts as 0.
 	fall time.Duration
+	// noisy is set for a way whose noise counts. Large pieces on a narrow link would make noise by themselves.
+	noisy bool
 }
 
 // Over returns a window for a way whose round trip without a queue is known. A sender that found
@@ -97,7 +99,12 @@ func (w *Window) filter(took time.Duration) time.Duration {
 // noise is the delay that syncs, batches and busy processors add by chance. It does not shrink with the window, so a sender that
 // took it for a queue would crawl on an empty link. A queue changes little from one round trip to the next, and noise does:
 // delays that are spread evenly over some range fall by a sixth of it on average. The budget has room for a little.
-func (w *Window) noise() time.Duration { return min(max(6*w.fall-Target/2, 0), mostNoise) }
+func (w *Window) noise() time.Duration {
+	if !w.noisy {
+		return 0
+	}
+	return min(max(6*w.fall-Target/2, 0), mostNoise)
+}
 
 // Lost gives up on all that is under way, and starts again at Least.
 func (w *Window) Lost() { *w = Over(w.base) }

@@ -78,7 +78,8 @@ func TestStepsThatAreNeverConfirmedDoNotStopTheirSender(t *testing.T) {
 }
 
 func TestAWindowOpensOnAnEmptyLinkBetweenBusyMachines(t *testing.T) {
-	w, random := Over(150*time.Millisecond), rand.New(rand.NewPCG(1, 2))
+	w, random := ThroughLogs().window, rand.New(rand.NewPCG(1, 2))
+	w.base = 150 * time.Millisecond
 	for trips := 0; w.Size() < Most; trips++ {
 		piece := w.Room() / 3
 		w.Sent(3 * piece)

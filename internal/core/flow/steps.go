@@ -19,6 +19,9 @@ type step struct {
 	at     time.Duration
 }
 
+// ThroughLogs returns Steps for small pieces that are confirmed only after the syncs and rounds of several proxies.
+func ThroughLogs() *Steps { return &Steps{window: Window{noisy: true}} }
+
 // Room is how many more bytes may be sent now.
 func (s *Steps) Room(now time.Duration) int {
 	if now-s.moved > Patience { // or it has been idle, and what it knew of the way is old
