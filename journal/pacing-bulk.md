@@ -65,9 +65,10 @@ The second that is left is the window's start from 16 KiB. A larger start would 
 ## Clients' large writes
 Eight puts of 200 kB at a time made small writes wait 2.4 s at 20 Mbit/s. Letting small messages overtake on the link would not do, since a small write comes after the large ones in its shelf's log.
 The holder already had a throttle for large operations, but its input was a fixed 64 MiB a second. Writes of over about 20 KiB now also need room in a window, and wait outside the log.
-At first they shared that of gives, which waits for all followers. One follower that got no appends then held up every large write, so they now count only until they commit.
+I also tried counting them only until they commit, so that no client would wait for a slow follower. But a commit takes the emptiest link, and another's queue grew to 2.1 s in the simulator.
 
-Somebody waits for these, so 256 KiB may always be under way. With that on top of the window, the longest wait was 1.0 to 1.8 s in four runs.
+Somebody waits for these, so 256 KiB may always be under way, and as much again every half second if a follower has stalled.
+With that on top of the window, the longest wait was 1.0 to 1.8 s in four runs on a quiet machine. It now counts within the window.
 
 ## What is not paced or resumed
 A snapshot starts again under a new leader, whose state is another. Smaller writes are not paced, and enough of them fill a narrow link.

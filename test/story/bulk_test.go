@@ -106,18 +106,22 @@ func TestAFollowersBacklogHoldsUpNoWriteOnNarrowLinks(t *testing.T) {
 func TestLargeWritesHoldUpNoSmallOneForLongOnNarrowLinks(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		write := bystanders(s, "osaka-1", "osaka-2")
+		var keys []object.Key
+		for range 24 {
+			keys = append(keys, s.Create("osaka-2"))
+		}
 		s.SetLinks(narrowLinks)
 		var puts []*story.Pending
-		for range 16 {
-			puts = append(puts, s.Insist("osaka-2", s.WriteOp(s.UnusedKey("osaka-2"), fmt.Sprintf("%q", strings.Repeat("x", 200_000)))))
+		for i, key := range keys {
+			puts = append(puts, s.Insist(fmt.Sprint("osaka-", 1+i%3), s.WriteOp(key, fmt.Sprintf("%q", strings.Repeat("x", 200_000)))))
 		}
 		var longest time.Duration
 		for end := s.Now() + 4*time.Second; s.Now() < end; s.Advance(50 * time.Millisecond) {
 			longest = max(longest, write())
 		}
 		s.Finish(puts...)
-		if longest > 600*time.Millisecond {
-			t.Errorf("a write waited %v", longest)
+		if max(longest, s.LongestQueue()) > 800*time.Millisecond {
+			t.Errorf("a write waited %v, and a queue grew to %v", longest, s.LongestQueue())
 		}
 	})
 }

@@ -14,8 +14,10 @@ import (
 const (
 	// maxFlushes bounds the flushes that wait for followers. The senders of further ones time out.
 	maxFlushes = 4096
-	// largeWriteCredit is how many bytes of clients' writes may always be under way. Somebody waits for those, so a few need not wait for the window to open.
+	// Clients' large writes may always have largeWriteCredit bytes under way that are younger than creditTime.
+	// Somebody waits for those, so a few need not wait for the window to open, nor for a follower that has stalled.
 	largeWriteCredit = 256 << 10
+	creditTime       = 500 * time.Millisecond
 )
 
 // flusher is what bulk needs of the Raft group.
@@ -41,7 +43,7 @@ type bulk struct {
 	steps   map[object.ShelfID]*flow.Steps // by the shelf whose log they go through
 	last    uint64                         // the number of the last step, for any shelf
 	flushes []flush                        // oldest first
-	// largeWrites are under way only until they commit, so that no client waits for a slow follower.
+	// largeWrites have their own window, since their pieces are too large for one that allows for noise.
 	largeWrites flow.Steps
 }
 
@@ -71,9 +73,9 @@ func (b *bulk) BulkRoom(to object.ShelfID) int {
 	return room
 }
 
-// HasRoomForLargeWrite reports whether the links to a quorum can take one.
+// HasRoomForLargeWrite reports whether the links to the followers can take one.
 func (b *bulk) HasRoomForLargeWrite() bool {
-	return b.largeWrites.Room(b.env.Now) > 0 || b.largeWrites.Flying() < largeWriteCredit
+	return b.largeWrites.Room(b.env.Now) > 0 || b.largeWrites.FlyingSince(b.env.Now-creditTime) < largeWriteCredit
 }
 
 // NoteLargeWrite counts one that joins the next entry.
@@ -81,7 +83,7 @@ func (b *bulk) NoteLargeWrite(bytes int) {
 	b.last++
 	step := b.last
 	b.largeWrites.Sent(step, bytes, b.env.Now)
-	b.pipeline.OnCommit(NewEntry, func() { b.largeWrites.Confirmed(step, b.env.Now) })
+	b.afterFlush(func(way time.Duration) { b.confirm(&b.largeWrites, step, way) })
 }
 
 // BulkSent counts a step that has just been made in the draft, or sent.
@@ -92,7 +94,7 @@ func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
 	b.last++
 	self, step := b.pipeline.ID(), b.last
 	b.stepsFor(self).Sent(step, bytes, b.env.Now)
-	b.afterFlush(func(way time.Duration) { b.confirm(self, step, way) })
+	b.afterFlush(func(way time.Duration) { b.confirm(b.stepsFor(self), step, way) })
 	if b.asksForFlush(to) {
 		b.stepsFor(to).Sent(step, bytes, b.env.Now)
 		ask := &wire.Flush{From: self, To: to, Term: b.pipeline.Term, Step: step, Way: b.roundTrip(b.router.Holder(to))}
@@ -112,12 +114,11 @@ func (b *bulk) onFlush(m *wire.Flush) {
 
 func (b *bulk) onFlushed(m *wire.Flushed) {
 	if m.Term == b.pipeline.Term {
-		b.confirm(m.From, m.Step, m.Way)
+		b.confirm(b.stepsFor(m.From), m.Step, m.Way)
 	}
 }
 
-func (b *bulk) confirm(to object.ShelfID, step uint64, way time.Duration) {
-	steps := b.stepsFor(to)
+func (b *bulk) confirm(steps *flow.Steps, step uint64, way time.Duration) {
 	steps.SetWay(way)
 	steps.Confirmed(step, b.env.Now)
 }
