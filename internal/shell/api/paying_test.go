@@ -1,10 +1,12 @@
 package api
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
@@ -49,4 +51,19 @@ func TestAllOtherWorkWaitsForTheThrottle(t *testing.T) {
 			h.expectThrottled(t)
 		})
 	}
+}
+
+func TestAUsersIntricateArgsWaitForTheThrottle(t *testing.T) {
+	h := start(t, Config{})
+	token, w := h.login(admin.MaxLimit, 0).token("ann"), h.dial(t)
+	call := func(args string) *wire {
+		body := `{"write":["pot/sum"],"args":` + args + `}`
+		return w.say(fmt.Sprintf("POST /v1/call/wallet.add HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", token, len(body), body))
+	}
+	h.expect(h.send("PUT /v1/objects/pot/sum", `0`), 200, "")
+	h.expect(call("0").reply(), 200, "")
+	h.server.shares.Other.Choke(time.Hour)
+	h.expect(call(`"`+strings.Repeat("x", 2000)+`"`).reply(), 200, "")
+	call("[" + strings.Repeat("0,", 1000) + "0]")
+	h.expectThrottled(t)
 }
