@@ -29,8 +29,8 @@ type Socket struct {
 const longestRead = 64 << 10
 
 // longestArrival has room for a handshake, and a first request with the largest token.
-// A stranger who sends more no longer draws on the share for new connections.
-const longestArrival = 32 << 10
+// A stranger who sends more no longer draws on the share for new connections. Each read counts as smallPacket at least.
+const longestArrival, smallPacket = 32 << 10, 512
 
 // mostSwallowed is the longest record of TLS, and a few short ones. Left alone, TLS would collect
 // 256 KiB of a handshake message for anybody, at any time, and keep the buffer.
@@ -62,7 +62,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	s.received += n
+	s.received += max(n, smallPacket)
 	if s.received > longestArrival {
 		s.endArrival()
 	}

@@ -243,3 +243,19 @@ func chokedFor(lasts time.Duration) *Throttle {
 	th.Choke(lasts)
 	return th
 }
+
+func TestAStrangerWhoDripsSoonStopsArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytes = 100
+		near, far := net.Pipe()
+		go func() { _, _ = far.Write(make([]byte, bytes)) }()
+		shares, c := NewShares(4), new(Connection)
+		c.Open(near, c.Address, shares)
+		for i := range bytes {
+			if arriving := c.Socket.throttle == shares.Arrivals; i < 50 && !arriving || i > 70 && arriving {
+				t.Errorf("after %d bytes, she is arriving: %v", i, arriving)
+			}
+			_, _ = c.Socket.Read(make([]byte, 1))
+		}
+	})
+}
