@@ -52,6 +52,7 @@ These were written after the fact.
 | [the-tree](the-tree.md) | what reversal, merging and batching each give at 400 proxies, and visits that share parcels at the hub |
 | [watches](watches.md) | streams along the tree whose root makes ordinary reads, and freshness by each proxy's own clock |
 | [changes](changes.md) | a stadium in one stream: patches of 14 bytes, which are shared by key and not by stream |
+| [a-place-in-line](a-place-in-line.md) | a watch leaves its request open while it tries the next proxy, since a full lobby looks like silence |
 | [new-watchers](new-watchers.md) | 300,000 watch a stadium: the tree proves first states, since visitors' reads filled the holder |
 | [tabs](tabs.md) | a stream that a browser's tabs share, and what HTTP/2 would have cost |
 | [read-leases](read-leases.md) | copies for readers in other regions: built, measured and taken out |
