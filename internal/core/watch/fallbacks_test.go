@@ -56,3 +56,17 @@ func TestManyKeysStayLiveWithoutTheTree(t *testing.T) {
 		}
 	})
 }
+
+func TestSubscriptionsPassByAHubThatHasLostTheirShelf(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, hub := s.Create("osaka-1"), s.Machine("osaka-1")
+		w := s.Machine("virginia-2").Watch(key)
+		s.Advance(4 * time.Second)
+		// It still answers pings, so the tree keeps it.
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.From == hub })
+		story.Intercept(s, func(l story.Sent[*wire.Publish]) bool { return l.From == hub })
+		story.Intercept(s, farRead)
+		s.MustPut("tokyo-2", key, "1")
+		shows(s, soon, key, "1", w)
+	})
+}
