@@ -61,13 +61,13 @@ func (s *Authenticator) FindToken(hash users.Hash) *atlas.Token {
 // StillValid returns a test of whether a request's token would be accepted at a later time, to read some keys.
 func (s *Authenticator) StillValid(x *Request, keys []object.Key) func(now object.Millis) bool {
 	if identity := x.Identity; identity != nil {
-		checked := x.Rules.Atlas.Version
+		checked := x.Rules.edition
 		return func(now object.Millis) bool {
-			if rules := s.rules.Current(); rules.Atlas.Version != checked {
+			if rules := s.rules.Current(); rules.edition != checked { // for a stadium that costs more than a write
 				if rules.mayRead(&identity.User, keys...) != nil {
 					return false
 				}
-				checked = rules.Atlas.Version
+				checked = rules.edition
 			}
 			return s.users.Holds(identity, now)
 		}

@@ -28,6 +28,8 @@ type RuleSet struct {
 	Modules []Declarations // of each of atlas.Modules
 	// Priorities has those that the modules declare, by module.function.
 	Priorities map[string]object.Priority
+	// edition counts the changes of the modules. Most new atlases leave them alone.
+	edition uint64
 }
 
 // Declarations are what the API keeps of a compiled module.
@@ -50,14 +52,22 @@ func (i *RuleIndex) Current() *RuleSet {
 			next.Priorities[next.Atlas.Modules[at].Name+"."+function] = priority
 		}
 	}
+	if earlier != nil {
+		next.edition = earlier.edition
+		if !slices.EqualFunc(earlier.Atlas.Modules, next.Atlas.Modules, sameCode) {
+			next.edition++
+		}
+	}
 	i.latest.Store(next)
 	return next
 }
 
+func sameCode(a, b atlas.Module) bool { return a.Name == b.Name && a.Source == b.Source }
+
 // DeclaredBy compiles a module, unless the set has it already. The set may be nil.
 func (s *RuleSet) DeclaredBy(module *atlas.Module) Declarations {
 	if s != nil {
-		same := func(m atlas.Module) bool { return m.Name == module.Name && m.Source == module.Source }
+		same := func(m atlas.Module) bool { return sameCode(m, *module) }
 		if at := slices.IndexFunc(s.Atlas.Modules, same); at >= 0 {
 			return s.Modules[at]
 		}
