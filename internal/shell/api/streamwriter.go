@@ -23,7 +23,7 @@ const (
 	// A crowd's pass is given crowdTime for each write and changeTime for each event, and crowdedPass at most.
 	// That is about twice what it takes, and changes that are sent together take fewer bytes.
 	crowdTime, changeTime = 24 * time.Microsecond, time.Microsecond
-	crowdedPass           = 300 * time.Millisecond
+	crowdedPass           = 350 * time.Millisecond
 	// turnCost is that of looking at one key of a stream, and eventCost what a write takes beyond
 	// admit.SyscallCost. debtLimit is how much work is paid for at once.
 	turnCost  = 10 * time.Nanosecond
