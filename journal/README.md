@@ -113,6 +113,7 @@ These were written after the fact.
 | [bad-deploys](bad-deploys.md) | telling a procedure's errors from its rejections, and removing and rolling back modules |
 | [testing-procedures](testing-procedures.md) | what `fletch test` runs on, and how its seeds order follow-ups |
 | [found-keys](found-keys.md) | how a call gains objects as it runs, and still runs once and finishes |
+| [building-at-ten-times](building-at-ten-times.md) | the times of tests, deploys, types and found keys, through each interface |
 | [signatures](signatures.md) | where declared types are checked, and what is written for the clients |
 | [loading-files](loading-files.md) | a module of several files as one source, and the built-in functions that a shop lacked |
 | [lost-tokens](lost-tokens.md) | replacing a lost admin token from a proxy's machine, and logging what admins do |

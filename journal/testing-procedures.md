@@ -50,4 +50,4 @@ The first twelve tests of the storefront, of which six depend on the seed, copie
 | 120 | 0.22 s | 1.0 s |
 | 1,200 | 1.2 s | 6.9 s |
 
-In a profile of the storefront's whole suite, three quarters of the runner's time was in the procedures themselves. Tests run one after another: at these times, running them side by side was not worth a second way to order the output.
+In a profile of the storefront's whole suite, three quarters of the runner's time was in the procedures themselves. Tests run one after another, but [their seeds now run side by side](building-at-ten-times.md).

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -87,6 +88,7 @@ func (f *testFlags) test(out *printer, paths []string) (report *testrunner.Repor
 	if err != nil {
 		return nil, err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // tests make much garbage and keep next to nothing
 	report, began := new(testrunner.Report), time.Now()
 	err = testrunner.Run(out.cmd.Context(), files, f.Options, func(result testrunner.Result) {
 		report.Add(result)

@@ -32,11 +32,11 @@ type file struct {
 	globals starlark.StringDict
 	tests   []string        // in the order of the source
 	subject *offline.Module // which the file is named after, or nil
-	modules modules
+	modules *modules
 	printed []procedure.Line // by the top level
 }
 
-func loadFile(ctx context.Context, path string, modules modules) (*file, error) {
+func loadFile(ctx context.Context, path string, modules *modules) (*file, error) {
 	f := &file{path: path, modules: modules}
 	l := loader{ctx: ctx, loaded: map[string]starlark.StringDict{}, print: func(line procedure.Line) { f.printed = keepLatest(f.printed, line, maxPrinted) }}
 	var err error

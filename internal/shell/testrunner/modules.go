@@ -2,6 +2,7 @@ package testrunner
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/halden-market/fletch/internal/shell/offline"
 )
@@ -10,12 +11,19 @@ import (
 type origin struct{ path, name string }
 
 // modules are compiled once, however many tests deploy them.
-type modules map[origin]*offline.Module
+type modules struct {
+	mu       sync.Mutex
+	compiled map[origin]*offline.Module
+}
 
-func (m modules) get(from origin) (module *offline.Module, err error) {
+func newModules() *modules { return &modules{compiled: map[origin]*offline.Module{}} }
+
+func (m *modules) get(from origin) (module *offline.Module, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	switch {
-	case m[from] != nil:
-		return m[from], nil
+	case m.compiled[from] != nil:
+		return m.compiled[from], nil
 	case from.path != "":
 		module, err = offline.FromFile(from.path, from.name)
 	default:
@@ -24,6 +32,6 @@ func (m modules) get(from origin) (module *offline.Module, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("the module cannot be deployed: %w", err)
 	}
-	m[from] = module
+	m.compiled[from] = module
 	return module, nil
 }

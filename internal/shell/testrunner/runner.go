@@ -12,8 +12,10 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/procedure"
@@ -113,7 +115,7 @@ var ErrNoTests = errors.New("no tests")
 // Run runs the tests of some files, and tells of each as it ends. It fails only if it is cancelled, or finds no test.
 func Run(ctx context.Context, files []string, options Options, ended func(Result)) error {
 	found := false
-	modules := modules{}
+	modules := newModules()
 	for _, path := range files {
 		file, err := loadFile(ctx, path, modules)
 		if ctx.Err() != nil {
@@ -145,15 +147,25 @@ func Run(ctx context.Context, files []string, options Options, ended func(Result
 	return nil
 }
 
+// runSeeds runs the first seed alone, since most tests need no other, and then one on each processor.
+// The result is that of running them in turn.
 func runSeeds(ctx context.Context, file *file, name string, options Options) Result {
 	began := time.Now()
-	for runs := 1; ; runs++ {
-		t := newTest(ctx, file, options.FirstSeed+uint64(runs-1))
-		result := t.run(name)
-		if result.Status != Passed || !t.drawn || runs >= options.Seeds {
-			result.Runs = runs
-			result.Seconds = time.Since(began).Seconds()
-			return result
+	for runs, width := 0, 1; ; width = min(runtime.GOMAXPROCS(0), options.Seeds-runs) {
+		tests, results := make([]*test, width), make([]Result, width)
+		var all sync.WaitGroup
+		for i := range tests {
+			tests[i] = newTest(ctx, file, options.FirstSeed+uint64(runs+i))
+			all.Go(func() { results[i] = tests[i].run(name) })
+		}
+		all.Wait()
+		for i, result := range results {
+			runs++
+			if result.Status != Passed || !tests[i].drawn || runs >= options.Seeds {
+				result.Runs = runs
+				result.Seconds = time.Since(began).Seconds()
+				return result
+			}
 		}
 	}
 }

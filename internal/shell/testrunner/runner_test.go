@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +51,30 @@ func TestEachFailureIsExplained(t *testing.T) {
 	}
 	if want, _ := os.ReadFile("failing.txt"); got.String() != string(want) {
 		t.Errorf("failing.txt differs from this; -rewrite replaces it:\n%s", &got)
+	}
+}
+
+func TestTheFirstSeedThatFailsIsReportedOnAnyNumberOfProcessors(t *testing.T) {
+	t.Chdir(t.TempDir())
+	source := `def test_rarely(t):
+    t.deploy(library = "allot")
+    allow_read("a/*")
+    if t.choice(range(5)) == 0:
+        reject({"unlucky": True})
+`
+	if err := os.WriteFile("rare_test.star", []byte(source), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	want := resultsOf(t, ".")[0]
+	if want.Status != Failed || want.Seed < 3 {
+		t.Fatalf("the first seeds should pass, and a later one fail:\n%s", want.Text())
+	}
+	for _, processors := range []int{2, 7, 32} {
+		runtime.GOMAXPROCS(processors)
+		if got := resultsOf(t, ".")[0]; got.Text() != want.Text() || got.Runs != want.Runs {
+			t.Errorf("on %d processors, after %d runs:\n%s\nand on one:\n%s", processors, got.Runs, got.Text(), want.Text())
+		}
 	}
 }
 
