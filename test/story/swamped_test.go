@@ -113,3 +113,15 @@ func TestAStandInKeepsItsShelfUntilTheRushIsOver(t *testing.T) {
 		s.Await("the shelf's return", isHome)
 	})
 }
+
+func TestANeighboursCartIsOnlyLentToASwampedShelf(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		cart := s.Create("osaka-3")
+		s.Expect("osaka-3", s.block, "0")
+		s.Succeeded(s.Do("osaka-3", s.Call("holds", "expire", []object.Key{cart, s.block}, nil, nil)))
+		s.Advance(100 * time.Millisecond)
+		if holder := s.Holder(cart); holder.Name != "osaka-3" {
+			t.Errorf("the cart is with %s", holder.Name)
+		}
+	})
+}

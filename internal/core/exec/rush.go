@@ -9,8 +9,8 @@ import (
 // take a tenth of the holder's thread.
 const rushFrom = 4000
 
-// swampedFrom is the operations a second that take about a third of that thread.
-const swampedFrom = 6000
+// SwampedFrom is the operations a second that take about a third of that thread.
+const SwampedFrom = 6000
 
 // tellOfHeat counts a request that is being answered, if any of its objects is hot, and says so in the answer.
 func (s *Shelf) tellOfHeat(answer *wire.Answer, keys []object.Key) {
@@ -43,11 +43,11 @@ func (s *Shelf) rush() *wire.Rush {
 // Swamped reports whether the shelf is in a rush with so many operations that their procedures should leave the core's thread.
 // A queue shows that fewer are enough on this machine.
 func (x *Executor) Swamped() bool {
-	return x.shelf.rushesWith(swampedFrom) || x.shelf.Env.Backlogged && x.shelf.rushesWith(swampedFrom/4)
+	return x.shelf.rushesWith(SwampedFrom) || x.shelf.Env.Backlogged && x.shelf.rushesWith(SwampedFrom/4)
 }
 
 // NearlySwamped stays true through the dip of a failover.
-func (x *Executor) NearlySwamped() bool { return x.shelf.rushesWith(swampedFrom / 2) }
+func (x *Executor) NearlySwamped() bool { return x.shelf.rushesWith(SwampedFrom / 2) }
 
 func (s *Shelf) rushesWith(operations int) bool {
 	return s.rush() != nil && int(s.Stats.Load(s.Env.Now)) >= s.Env.Scale.Of(operations)

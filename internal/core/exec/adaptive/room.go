@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/exec"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -39,4 +41,11 @@ func (p *policy) hasRoom(id object.ShelfID) bool {
 		return p.balance.loads[id].pressure == budget.None
 	}
 	return p.Router.Outages.HasRoom(id)
+}
+
+// burdens reports whether a light object would go to a neighbour that is swamped by a sale. If it stayed there, so would its
+// reads, its edits and its timers, for all the sale's carts of the region.
+func (p *policy) burdens(key object.Key, to object.ShelfID) bool {
+	swamped := int(p.loadOf(to)) >= p.Env.Scale.Of(exec.SwampedFrom/2) && p.Router.Rush(to).Demand > 0
+	return swamped && p.Stats.Rate(key, p.Env.Now) < access.Busy
 }
