@@ -48,6 +48,13 @@ func (x *Executor) Foresee(r *wire.OpRequest, plan *timeshare.Plan) bool {
 	return ready && plan.Add(call, x.shelf.Object)
 }
 
+// spoilsPlan reports whether a request has come past the work queue of a swamped holder, and had better join the next plan.
+// A stand-in gets many such from its other shelf.
+func (x *Executor) spoilsPlan(r *wire.OpRequest) bool {
+	plan := &x.scheduler.Speculation
+	return x.shelf.Stats.Swamped && !plan.Expects(r.Op) && plan.SpoiledBy(r.Op)
+}
+
 // foresee takes a copy, since a request that is queued still belongs to its sender.
 func (x *runner) foresee(r wire.OpRequest) (call timeshare.Call, ready bool) {
 	if r.Op.Step != nil {

@@ -52,3 +52,9 @@ func (x *Executor) NearlySwamped() bool { return x.shelf.rushesWith(SwampedFrom 
 func (s *Shelf) rushesWith(operations int) bool {
 	return s.rush() != nil && int(s.Stats.Load(s.Env.Now)) >= s.Env.Scale.Of(operations)
 }
+
+// measuresRush reports whether this leader has inherited a rush, and has yet to see which objects it is for.
+// It takes the origins' word meanwhile. A sale's price book, which is never written, would seem light enough to carry off.
+func (s *Shelf) measuresRush() bool {
+	return s.Counts.Runs < uint64(s.Env.Scale.Of(SwampedFrom/16)) && s.rushesWith(SwampedFrom)
+}

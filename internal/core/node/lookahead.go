@@ -110,16 +110,21 @@ func (l *lookahead) mend() {
 	}
 }
 
+// plan hands the line's calls to the helper. On a swamped holder those that it cannot foresee go last. One whose
+// cart comes in the meantime would otherwise run amid the others, and spoil all later guesses.
 func (l *lookahead) plan() {
 	plan := l.speculation.NewPlan(len(l.line))
+	first, last := l.line[:0], []arrival(nil)
 	for _, a := range l.line {
 		r, isOp := a.message.(*wire.OpRequest)
-		for _, s := range l.replicas.shelves {
-			if !isOp || s.open() && s.executor.Foresee(r, plan) {
-				break
-			}
+		foresees := func(s *shelfReplica) bool { return s.open() && s.executor.Foresee(r, plan) }
+		if isOp && !slices.ContainsFunc(l.replicas.shelves, foresees) && l.offloads {
+			last = append(last, a)
+		} else {
+			first = append(first, a)
 		}
 	}
+	copy(l.line[len(first):], last)
 	l.plans++
 	l.speculation.Start(plan)
 }

@@ -76,8 +76,11 @@ func (f *Forwards) put(key object.Key, place object.Place, mostHashed int) {
 }
 
 func (f *Forwards) delete(key object.Key) {
+	before := len(f.hashed)
 	delete(f.hashed, key)
-	f.rest.Delete(key)
+	if len(f.hashed) == before {
+		f.rest.Delete(key)
+	}
 	if tooRoomy(len(f.hashed), f.most) {
 		f.hashed = maps.Collect(maps.All(f.hashed))
 		f.most = len(f.hashed)

@@ -51,9 +51,10 @@ type Plan struct {
 	guesses []guess // one for each of ops
 	done    int     // how many have run
 
-	slots  map[object.Key]int // into values
-	values []object.Value     // as the guesses that have run leave them
-	lent   object.Object      // what Object returned last
+	slots   map[object.Key]int // into values
+	values  []object.Value     // as the guesses that have run leave them
+	shelves []object.ShelfID   // where each of those is; a proxy may lead several
+	lent    object.Object      // what Object returned last
 }
 
 type guess struct {
@@ -65,6 +66,8 @@ type guess struct {
 	effects object.Effects
 	cost    procedure.Cost
 }
+
+func (g *guess) costly() bool { return g.cost.Exhausted || g.cost.Time > CheapTime }
 
 type takenValue struct {
 	key object.Key
@@ -87,18 +90,19 @@ func (s *Speculation) NewPlan(calls int) *Plan {
 		return NewPlan(calls)
 	}
 	clear(old.slots)
-	return &Plan{ops: old.ops[:0], guesses: old.guesses[:0], slots: old.slots, values: old.values[:0]}
+	return &Plan{ops: old.ops[:0], guesses: old.guesses[:0], slots: old.slots, values: old.values[:0], shelves: old.shelves[:0]}
 }
 
-// Expect says that an object will have arrived before the calls that are added from now on.
-func (p *Plan) Expect(o *object.Object) (slot int) {
+// Expect says that a shelf will have an object before the calls that are added from now on.
+func (p *Plan) Expect(shelf object.ShelfID, o *object.Object) (slot int) {
+	p.shelves = append(p.shelves, shelf)
 	slot = len(p.values)
 	p.slots[o.Key] = slot
 	p.values = append(p.values, o.Visible())
 	return slot
 }
 
-// Add appends a call, if each of its objects is expected or is held now, and reports whether it did.
+// Add appends a call, if each of its objects is on its shelf, and reports whether it did.
 func (p *Plan) Add(c Call, held func(object.Key) *object.Object) bool {
 	slots := make([]int, len(c.Op.Keys))
 	for i, key := range c.Op.Keys {
@@ -108,7 +112,10 @@ func (p *Plan) Add(c Call, held func(object.Key) *object.Object) bool {
 			if o == nil {
 				return false
 			}
-			slot = p.Expect(o)
+			slot = p.Expect(c.ShelfID, o)
+		}
+		if p.shelves[slot] != c.ShelfID {
+			return false
 		}
 		slots[i] = slot
 	}
@@ -129,7 +136,10 @@ func (p *Plan) step(clock procedure.Clock) bool {
 		g.found[i] = p.values[slot]
 	}
 	g.effects, g.cost = g.call.run(p, g.found, clock, CheapTime)
-	if g.cost.Exhausted || g.cost.Time > CheapTime {
+	if g.costly() { // the helper's clock runs on while it waits for a processor
+		g.effects, g.cost = g.call.run(p, g.found, clock, CheapTime)
+	}
+	if g.costly() {
 		return false
 	}
 	needed, named := g.effects.Outcome.Found, len(g.call.Op.Named())
@@ -188,6 +198,11 @@ func (s *Speculation) SpoiledBy(op *object.Operation) bool {
 		_, guessed := s.plan.slots[key]
 		return guessed
 	})
+}
+
+// Expects reports whether an operation has a guess whose turn has yet to come.
+func (s *Speculation) Expects(op *object.Operation) bool {
+	return s.plan != nil && slices.Contains(s.plan.ops[s.turn:], op)
 }
 
 // Start hands a plan to the helper, in place of any other.

@@ -65,7 +65,7 @@ func callOn(module *procedure.Module, function, args string) Call {
 // speculating returns a scheduler that has run some calls ahead, on an object of version 1 and value 10.
 func speculating(calls ...Call) *Scheduler {
 	s, plan := New(nil, &eager{}), NewPlan(0)
-	plan.Expect(&object.Object{Key: "k", Version: 1, Value: []byte("10")})
+	plan.Expect(0, &object.Object{Key: "k", Version: 1, Value: []byte("10")})
 	for _, c := range calls {
 		plan.Add(c, nil)
 	}
@@ -92,6 +92,14 @@ func TestCallsRunAheadOnEachOthersResults(t *testing.T) {
 	expectRun(t, s, second, 2, "11")
 	if s.Speculation.Hits != 2 || s.Speculation.Failed() {
 		t.Errorf("%+v", s.Speculation)
+	}
+}
+
+func TestACallWhoseObjectIsOnAnotherShelfIsNotPlanned(t *testing.T) {
+	plan := NewPlan(0)
+	plan.Expect(1, &object.Object{Key: "k"})
+	if plan.Add(callOn(compile(t, counting), "add", "1"), nil) {
+		t.Error("later guesses would build on it")
 	}
 }
 
@@ -202,8 +210,8 @@ func TestAGuessIsUsedOnlyIfTheObjectsThatItFoundWereRight(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			shelf := shelfOf{"found": c.found, "unplanned": {Version: 1, Value: []byte("0")}}
 			s, plan := New(nil, &eager{}), NewPlan(0)
-			plan.Expect(&object.Object{Key: "k", Version: 1, Value: []byte("10")})
-			plan.Expect(&object.Object{Key: "found", Version: 1, Value: []byte("5")})
+			plan.Expect(0, &object.Object{Key: "k", Version: 1, Value: []byte("10")})
+			plan.Expect(0, &object.Object{Key: "found", Version: 1, Value: []byte("5")})
 			calls := []Call{callOn(module, "add_to", `"unplanned"`), callOn(module, "add_to", `"found"`), callOn(module, "add_to", `"found"`)}
 			for i := range calls {
 				calls[i].Shelf = shelf
