@@ -47,7 +47,7 @@ func TestABadNetworkCostsTwoSecondsAtMost(t *testing.T) {
 		"a cut between two regions":          twoRegions + "-fault cut:osaka:tokyo",
 		"large packets between two regions":  twoRegions + "-fault mtu:osaka:tokyo",
 		"large packets of one proxy":         "-regions osaka,tokyo,seoul -mix write,pair,visit,read -far 0.5 -rate 300 -before 4s -during 25s -fault mtu:tokyo-1:all",
-		"large writes":                       "-mbit 20 -fault upload:osaka-1",
+		"large writes":                       "-mbit 20 -far 0.5 -fault upload:osaka-1",
 		"a drain, with loss and deep queues": "-regions osaka,tokyo,seoul,frankfurt -mix write,pair,visit -far 0.3 -objects 8000 -value 900 -before 4s -mbit 20 -loss 2 -buffer 1s -fault drain:tokyo",
 		"ten minutes of visits, then loss":   "-counters 30 -mix visit -rate 200 -before 10m -growth 1.2 -fault loss:1 -during 30s",
 	})

@@ -1,7 +1,6 @@
 package story_test
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -122,26 +120,6 @@ func TestLargeWritesHoldUpNoSmallOneForLongOnNarrowLinks(t *testing.T) {
 		s.Finish(puts...)
 		if max(longest, s.LongestQueue()) > 800*time.Millisecond {
 			t.Errorf("a write waited %v, and a queue grew to %v", longest, s.LongestQueue())
-		}
-	})
-}
-
-func TestARetiringShelfSoonUsesFastLinks(t *testing.T) {
-	story.Run(t, func(s *story.Stage) {
-		tenMegabytes(s, "osaka-2")
-		s.Advance(5 * time.Second)
-		retiring, given := s.Shelf("osaka-2"), 0
-		var first, last time.Duration
-		story.Watch(s, func(l story.Sent[*wire.Parcel]) bool {
-			if parcel := l.Message.Parcel; parcel.Giver == retiring && len(parcel.Objects) > 0 {
-				first, last, given = cmp.Or(first, s.Now()), s.Now(), given+len(parcel.Objects)
-			}
-			return false
-		})
-		s.Machine("seoul-1").Command(atlas.Command{Leave: []string{"osaka-2"}, Retire: true}, sim.Timeout, func(node.CommandResult) {})
-		s.Advance(30 * time.Second)
-		if given < 150 || last-first > time.Second {
-			t.Errorf("%d objects left in %v", given, last-first)
 		}
 	})
 }

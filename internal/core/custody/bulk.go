@@ -14,10 +14,9 @@ import (
 const (
 	// maxFlushes bounds the flushes that wait for followers. The senders of further ones time out.
 	maxFlushes = 4096
-	// Clients' large writes may always have largeWriteCredit bytes under way that are younger than creditTime.
-	// Somebody waits for those, so a few need not wait for the window to open, nor for a follower that has stalled.
+	// largeWriteCredit is how many bytes of clients' large writes may always be under way.
+	// Somebody waits for those, so a few need not wait for the window to open.
 	largeWriteCredit = 256 << 10
-	creditTime       = 500 * time.Millisecond
 )
 
 // flusher is what bulk needs of the Raft group.
@@ -75,7 +74,7 @@ func (b *bulk) BulkRoom(to object.ShelfID) int {
 
 // HasRoomForLargeWrite reports whether the links to the followers can take one.
 func (b *bulk) HasRoomForLargeWrite() bool {
-	return b.largeWrites.Room(b.env.Now) > 0 || b.largeWrites.FlyingSince(b.env.Now-creditTime) < largeWriteCredit
+	return b.largeWrites.Room(b.env.Now) > 0 || b.largeWrites.Flying() < largeWriteCredit
 }
 
 // NoteLargeWrite counts one that joins the next entry.

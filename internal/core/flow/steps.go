@@ -41,13 +41,8 @@ func (s *Steps) RoomEach(interval, now time.Duration) int {
 	return min(room, max(Least, int(int64(s.window.Size())*int64(share)/int64(max(s.window.base, interval)))))
 }
 
-// FlyingSince is how many of the bytes under way were sent after some time.
-func (s *Steps) FlyingSince(since time.Duration) (bytes int) {
-	for i := len(s.flying) - 1; i >= 0 && s.flying[i].at > since; i-- {
-		bytes += s.flying[i].bytes
-	}
-	return bytes
-}
+// Flying is how many bytes are under way.
+func (s *Steps) Flying() int { return s.window.flying }
 
 // Sent counts a step that leaves.
 func (s *Steps) Sent(number uint64, bytes int, now time.Duration) {
