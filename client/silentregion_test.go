@@ -321,7 +321,7 @@ func (b *beating) Read(p []byte) (int, error) {
 // Each stream breaks after a minute, and "up" then refuses for a while.
 type streams struct {
 	restart time.Duration
-	broke   time.Time
+	broke   atomic.Int64 // in Unix nanoseconds
 	stalls  bool
 	mute    bool // until its restart it does not even refuse
 }
@@ -334,9 +334,9 @@ func (s *streams) RoundTrip(r *http.Request) (*http.Response, error) {
 		return silentRegion{}.RoundTrip(r)
 	case r.URL.Host == "half":
 		body.events = k + "event: stale\ndata: {\"key\":\"j\"}\n\n"
-	case r.URL.Host == "up" && time.Since(s.broke) > s.restart:
+	case r.URL.Host == "up" && time.Since(time.Unix(0, s.broke.Load())) > s.restart:
 		body.events = k + strings.Replace(k, `"k"`, `"j"`, 1)
-		s.broke = body.until
+		s.broke.Store(body.until.UnixNano())
 	case s.mute:
 		<-r.Context().Done()
 		return nil, r.Context().Err()
