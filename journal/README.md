@@ -53,6 +53,8 @@ These were written after the fact.
 | [watches](watches.md) | streams along the tree whose root makes ordinary reads, and freshness by each proxy's own clock |
 | [changes](changes.md) | a stadium in one stream: patches of 14 bytes, which are shared by key and not by stream |
 | [a-place-in-line](a-place-in-line.md) | a watch leaves its request open while it tries the next proxy, since a full lobby looks like silence |
+| [long-passes](long-passes.md) | a stadium's lag came from one pass in which every key was checked against the rules, and not from the lack of a second writer |
+| [watchers-and-failover](watchers-and-failover.md) | what 300,000 watchers cost a new holder: probes, and subscriptions that pass by a frozen hub |
 | [new-watchers](new-watchers.md) | 300,000 watch a stadium: the tree proves first states, since visitors' reads filled the holder |
 | [tabs](tabs.md) | a stream that a browser's tabs share, and what HTTP/2 would have cost |
 | [read-leases](read-leases.md) | copies for readers in other regions: built, measured and taken out |

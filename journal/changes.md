@@ -39,7 +39,7 @@ A stadium's keys took 6 kB of URL: more than a connection's buffer, and nearly n
 | 200 | 203 to 222 | 558 to 664 | 4.7 to 5.1 | 1.40 to 1.46 | 0, 4 and 8 |
 
 All ended on the final values. **The goal for the lag is missed.** A write took about 25 µs on that machine, so the writer had used up its core. Those runs are from before the second and third fix below.
-Two runs after them, with all processes on four cores of a busy machine, had 486 and 597 ms, 1.1 to 1.2 cores and none stale. Passes took 300 to 370 ms, and two took 500. A second writer, with a larger share, is the next step.
+Two runs after them, with all processes on four cores of a busy machine, had 486 and 597 ms, 1.1 to 1.2 cores and none stale. Passes took 300 to 370 ms, and two took 500. [The long passes](long-passes.md) were traced later.
 
 ## What went wrong
 - **Newcomers waited for passes.** First states are 96 kB, which is more than a turn or a new connection takes. Each further turn came 300 ms later. New streams now have turns of their own, every 10 ms.

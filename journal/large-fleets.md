@@ -14,6 +14,9 @@ We expected to need incremental plans, or a thread for them. Either would have l
 - Each shelf sorted a whole region's proxies to spread successions, and allocated for each one's room.
 - Each shelf added up every region's load.
 
+On a machine whose host stole time, 1,000 proxies later took 6.2, 10.9 and 10.9 ms. A fifth of that was the stable sort of each shelf's regions. Sorting plain numbers gives the same order:
+in two alternating runs on a busy machine, a tenth dying went from 9.7 and 9.8 ms to 8.2 and 8.7, and a tenth retiring from 8.4 and 8.3 to 5.9 and 8.1. The goal of 10 has little slack.
+
 A retirement still goes over all shelves once, so a tenth of 4,000 is still quadratic, at a small constant. The benchmark leaves out encoding and sending a changed atlas.
 
 ## Pings without a leader
@@ -42,3 +45,6 @@ Seconds from the start of the process, for three proxies each, with four to seve
 | with an empty disk | 1.7, 1.6, 1.7 | 4.7, 4.5, 4.5 | 4.7, 4.9, 5.5 |
 
 The goals were 5 s and 10 s, so nothing was changed for this.
+
+`lab/plans/large-restarts.json` does it under load, on `--regions 3 --proxies 2 --jwt none`. Each proxy has 50,000 objects, has taken 107,000 writes since they were loaded, and serves 1,250 operations a second.
+In one run on 16 cores, every shelf was whole again 3.0 s after the kill, and 3.6 s after the wipe. No wait was over 0.5 s, and the history passed. Links were not limited.

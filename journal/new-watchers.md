@@ -50,5 +50,7 @@ Ten real proxies, on four cores with their generator, carried 1,200 such watcher
 Its holder is nearly full without watchers, so the time to clear a backlog swings with a few percent of work. In the worst run 14,000 reads still reached it in one second. The lag's p99 also depends on the phase's length:
 with 6 s in place of 20, an earlier build had 1,471 ms.
 
+[The holder's death](watchers-and-failover.md) was taken up again later.
+
 ## Not done
 Proxies still send each other whole values. With the subscriptions, that added 32 to 45 MB/s between regions, about 1 MB/s for each link, and took 2% of the fleet's time. Patches would save perhaps two thirds of the bytes.
