@@ -36,7 +36,10 @@ func watchLateHeads(t *testing.T, urls string, each func(client.Event)) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	for e := range c.Watch(ctx, "k") {
+	for e, err := range c.Watch(ctx, "k") {
+		if err != nil {
+			t.Fatal(err)
+		}
 		each(e)
 	}
 }

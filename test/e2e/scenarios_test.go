@@ -82,7 +82,8 @@ func playInGo(t *testing.T, o scenarioOrder, ready func()) string {
 func awaitState(t *testing.T, c *client.Client, o scenarioOrder) string {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(o.Timeout)*time.Second)
 	defer cancel()
-	for e := range c.Watch(ctx, o.Key) {
+	for e, err := range c.Watch(ctx, o.Key) {
+		check(t, err)
 		if string(e.Value) == strconv.Quote(o.Value) {
 			return "success"
 		}
