@@ -227,16 +227,16 @@ func TestAStarvedProxyTurnsClientsAwayOnceItFallsBehind(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		victim := s.Machine("osaka-2")
 		stutter(s, victim)
-		if !victim.Core().Stats().Ready {
+		if !victim.Core().Stats().Ready || victim.Diverts() {
 			t.Fatal("it refuses although it keeps up")
 		}
 		victim.SetSendDelay(time.Second) // to itself, that looks like a backlog in its sockets
 		stutter(s, victim)
-		if victim.Core().Stats().Ready || !victim.Diverts() {
+		if !victim.Diverts() {
 			t.Fatal("it still takes clients")
 		}
 		victim.SetSendDelay(0)
-		s.Await("its return", func() bool { return victim.Core().Stats().Ready })
+		s.Await("its return", func() bool { return victim.Core().Stats().Ready && !victim.Diverts() })
 	})
 }
 

@@ -42,7 +42,6 @@ type readiness struct {
 	stopping bool
 	caughtUp bool // see catchUp
 	cutOff   bool // from all other regions
-	starved  bool // and far behind, while a neighbour is fit
 }
 
 // obstacle says why this proxy can take no requests now, or returns "".
@@ -59,14 +58,12 @@ func (r readiness) obstacle() string {
 		return "the cluster is still starting"
 	case r.cutOff:
 		return cutOff
-	case r.starved:
-		return "this proxy is starved of processor time; use another"
 	}
 	return ""
 }
 
 // elsewhere reports whether what is in the way is this proxy's own trouble, so that another may accept at once.
-func (r readiness) elsewhere() bool { return r.stopping || r.caughtUp && (r.cutOff || r.starved) }
+func (r readiness) elsewhere() bool { return r.stopping || r.caughtUp && r.cutOff }
 
 // vet refuses a request that cannot be served, or returns nil.
 func (r readiness) vet(keys ...object.Key) *object.Outcome {

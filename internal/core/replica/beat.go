@@ -19,8 +19,6 @@ import (
 const (
 	// shortestBeat leaves room for a collection of garbage, or for a packet that is sent twice within a continent.
 	shortestBeat = 30 * time.Millisecond
-	// beatWindow is the time over which a leader's work is counted.
-	beatWindow = electionTimeout
 	// A gap between a leader's messages is forgotten in gapMemory times its length.
 	gapMemory = 16
 )
@@ -35,7 +33,7 @@ type pulse struct {
 // NoteWork takes how much the proxy has done so far, and has a leader beat once for each perBeat of that.
 // A beat is never less than a few of its own delays, since load alone must not cause an election.
 func (g *Group) NoteWork(done uint64, perBeat int) {
-	if g.lead == nil || g.host.Now-g.lead.pulse.windowAt < beatWindow {
+	if g.lead == nil || g.host.Now-g.lead.pulse.windowAt < electionTimeout {
 		return
 	}
 	p := &g.lead.pulse
