@@ -102,7 +102,7 @@ func (d *doomed) lose(dead []*sim.Machine) {
 // recoverAfterOutage recovers a shelf, and all that are stranded with it.
 func (d *doomed) recoverAfterOutage(id object.ShelfID, assumeStopped bool) {
 	d.Await("the outage", func() bool { return d.Atlas().Shelf(id).Stranded })
-	d.Advance(2 * time.Second)
+	d.Advance(5 * time.Second) // the others lost their quorums later, and a leader without one still reports for a while
 	for _, shelf := range d.Atlas().Shelves {
 		if shelf.Stranded {
 			if v := d.Command(d.bystander, atlas.Command{Recover: shelf.ID, AssumeStopped: assumeStopped}); v.Status != object.Succeeded {
