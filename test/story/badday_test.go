@@ -119,12 +119,12 @@ func TestCrashesFourSecondsApartDoNotAddUp(t *testing.T) {
 	s.MustPut(voters[4].Name, key, "1")
 }
 
-// killInTurn kills two of a shelf's voters, and after a while a third. The second voter leads the atlas.
+// killInTurn kills two of a shelf's voters, and after a while a third. The first voter leads the atlas.
 func killInTurn(t *testing.T, first, second int, apart time.Duration) {
 	t.Parallel()
 	s := story.Sized(t, 4, 4)
-	key := s.Create("osaka-2")
-	voters := votersOf(s, s.Shelf("osaka-2"))
+	key := s.Create("osaka-1")
+	voters := votersOf(s, s.Shelf("osaka-1"))
 	voters[first].Crash()
 	voters[second].Crash()
 	const redial = 100 * time.Millisecond
@@ -134,13 +134,13 @@ func killInTurn(t *testing.T, first, second int, apart time.Duration) {
 		s.Advance(redial)
 	}
 	voters[4].Kill()
-	s.MustPut(voters[0].Name, key, "1")
+	s.MustPut(voters[1].Name, key, "1")
 }
 
 func TestKillsTwoSecondsApartDoNotAddUp(t *testing.T) { killInTurn(t, 2, 3, 2*time.Second) }
 
 func TestANewControllerAwaitsNoReportFromAClosedPort(t *testing.T) {
-	killInTurn(t, 1, 2, 3*time.Second)
+	killInTurn(t, 0, 2, 3*time.Second)
 }
 
 func TestTheAtlasReplacesADeadVoterAsSoonAsAShelfDoes(t *testing.T) {
@@ -180,28 +180,52 @@ func TestNobodyWaitsOutTheLeaseOfAnIdleHolderWhosePortIsClosed(t *testing.T) {
 	})
 }
 
-// The cart's take has committed, but the holder dies before it gets to the request.
+// unwrapped is a message, or the one that it carries for a courier.
+func unwrapped(m wire.Message) wire.Message {
+	if relay, relayed := m.(*wire.Relay); relayed {
+		m, _ = relay.Open()
+	}
+	return m
+}
+
+// visitADyingHolder writes a cart and a block abroad. The cart's take commits, but the holder dies before it gets the request, which is returned.
+func visitADyingHolder(s *story.Stage, cart, block object.Key) *story.Tap[wire.Message] {
+	s.Advance(2 * time.Second)
+	request := story.Intercept(s, func(l story.Sent[wire.Message]) bool {
+		_, isRequest := unwrapped(l.Message).(*wire.OpRequest)
+		return isRequest && l.To.Name == "osaka-2"
+	})
+	call := s.Submit("frankfurt-2", s.Write(map[object.Key]string{cart: "1", block: "1"}))
+	s.Await("the request", request.Any)
+	s.Advance(150 * time.Millisecond)
+	s.Machine("osaka-2").Kill()
+	s.Finish(call)
+	s.Advance(time.Second)
+	return request
+}
+
 func TestANewLeaderKeepsALentObjectForItsRequest(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
-		s.Advance(2 * time.Second)
 		before := s.Moves(cart)
-		held := story.Intercept(s, func(l story.Sent[wire.Message]) bool {
-			m := l.Message
-			if relay, relayed := m.(*wire.Relay); relayed {
-				m, _ = relay.Open()
-			}
-			_, isRequest := m.(*wire.OpRequest)
-			return isRequest && l.To.Name == "osaka-2"
-		})
-		call := s.Submit("frankfurt-2", s.Write(map[object.Key]string{cart: "1", block: "1"}))
-		s.Await("the request", held.Any)
-		s.Advance(150 * time.Millisecond)
-		s.Machine("osaka-2").Kill()
-		s.Finish(call)
-		s.Advance(time.Second)
+		visitADyingHolder(s, cart, block)
 		if moves := s.Moves(cart) - before; moves != 2 {
 			t.Errorf("the cart moved %d times", moves)
+		}
+	})
+}
+
+// A holder that resumes passes on thousands of these.
+func TestALateCopyOfAVisitTakesNothingAbroad(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
+		late := visitADyingHolder(s, cart, block)
+		late.Seen[0].To = s.Holder(block)
+		before := s.Moves(block)
+		late.Deliver(s)
+		s.Advance(2 * time.Second)
+		if s.Moves(block) != before {
+			t.Error("the block has left its shelf")
 		}
 	})
 }
