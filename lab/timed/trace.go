@@ -33,6 +33,7 @@ type tracer struct {
 
 // trace is one operation as its shopper saw it.
 type trace struct {
+	id         object.OpID // as proxies know it, which for a user is not the one that she sent
 	op         *workload.Op
 	due, ended time.Duration
 	steps      []step
@@ -64,6 +65,7 @@ func (t *tracer) begin(op *workload.Op, now time.Duration) *trace {
 
 func (t *trace) sent(a *attempt) {
 	if t != nil {
+		t.id = a.flight.request.ID
 		t.steps = append(t.steps, step{a.sent, a.to, nil})
 	}
 }
@@ -163,7 +165,7 @@ func (t *tracer) describe(tr *trace, h *hop, askers map[wire.ReplyTo]bool) strin
 	op := tr.op
 	switch m := h.message.(type) {
 	case *wire.OpRequest:
-		if m.Op.ID == op.ID {
+		if m.Op.ID == tr.id {
 			askers[m.ReplyTo] = true
 			return fmt.Sprintf("request of %s, %s, host %d, stop %d", t.name(m.ReplyTo.Proxy), t.describeSeek(&m.Route), m.Host, m.Stops)
 		}
@@ -177,7 +179,7 @@ func (t *tracer) describe(tr *trace, h *hop, askers map[wire.ReplyTo]bool) strin
 			return fmt.Sprintf("answer of shelf %d, gather %.1f ms, commit %.1f ms %s", m.Shelf, ms(m.Gather), ms(m.Commit), m.Outcome.Detail)
 		}
 	case *wire.Want:
-		if m.Age.ID == op.ID {
+		if m.Age.ID == tr.id {
 			return fmt.Sprintf("want of shelf %d, %s", m.Taker, t.describeSeek(&m.Route))
 		}
 	case *wire.WantAck:
@@ -185,11 +187,11 @@ func (t *tracer) describe(tr *trace, h *hop, askers map[wire.ReplyTo]bool) strin
 			return fmt.Sprintf("queued %s for shelf %d, declined %t", m.Key, m.Taker, m.Declined.Seen)
 		}
 	case *wire.Lookup:
-		if m.Age.ID == op.ID {
+		if m.Age.ID == tr.id {
 			return "lookup of its receipt"
 		}
 	case *wire.LookupResponse:
-		if m.Age.ID == op.ID {
+		if m.Age.ID == tr.id {
 			return fmt.Sprintf("receipt found: %t", m.Receipt != nil)
 		}
 	case *wire.Parcel:
