@@ -15,6 +15,9 @@ type RecentWrites struct {
 	rate   meter
 }
 
+// saleWrites is a rate of writes that a shelf seldom has without a sale.
+const saleWrites = 2000
+
 type write struct {
 	key object.Key
 	at  time.Duration
@@ -28,10 +31,13 @@ func (t *RecentWrites) Wrote(key object.Key, now time.Duration) {
 }
 
 // Inherit counts the last of the recent writes as present demand, for the objects that are still held.
-// Their rate stands in for the shelf's load, so that a rush goes on with the new leader's first answer.
+// The rate of a sale's also stands in for the shelf's load. So the rush goes on with the new leader's
+// first answer, and no other shelf seems a better host for it.
 func (s *Stats) Inherit(t *RecentWrites, held func(object.Key) bool, now time.Duration) {
 	last := t.writes[(t.next+len(t.writes)-1)%len(t.writes)].at
-	s.work, s.rush.demand = t.rate, t.rate
+	if int(t.rate.read(now)) >= s.Scale.Of(saleWrites) {
+		s.work, s.remote, s.rush.demand = t.rate, t.rate, t.rate
+	}
 	for _, w := range t.writes {
 		if last-w.at < rateMemory && now-w.at < 4*rateMemory && held(w.key) {
 			s.Call(w.key, s.region, 0, now)
