@@ -125,3 +125,20 @@ func TestANeighboursCartIsOnlyLentToASwampedShelf(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperationThatHasChasedEnoughDoesNotDragASaleAway(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		request := story.Intercept(s.Stage, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == shopper && l.Message.Route.Key == s.cart })
+		moved := story.Watch(s.Stage, story.Carries(s.block))
+		call := s.Submit("virginia-3", s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil))
+		s.Await("the request", request.Any)
+		request.End()
+		weary := *request.Seen[0].Message
+		weary.Stops = 100
+		s.Inject(request.Seen[0].From, s.Machine(shopper), &weary)
+		s.Advance(600 * time.Millisecond)
+		if !call.Answered || moved.Any() {
+			t.Errorf("answered: %t; the block has moved: %t", call.Answered, moved.Any())
+		}
+	})
+}

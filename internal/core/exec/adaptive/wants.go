@@ -22,10 +22,9 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 	if q.Place.Shelf == p.ID && !want.Route.Retry {
 		return nil // the object was sent here ahead of its request
 	}
-	if w := q.Waiters[0]; !chasedEnough(w.Request) {
-		want.TakerLoad = p.claim(w.Request, p.ID, want.Route.Key)
-	}
 	r := q.Waiters[0].Request
+	want.TakerLoad = p.claim(r, p.ID, want.Route.Key)
+	want.TakerLoad.Seen = !chasedEnough(r)
 	hint := &r.ObjectHints[slices.Index(r.Op.Keys, want.Route.Key)]
 	want.Counted = hint.Counted || r.Route.Retry
 	want.User = r.Op.UserCaller()
@@ -102,12 +101,18 @@ func (p *policy) AdmitWant(want *wire.Want) bool {
 func (p *policy) decline(want *wire.Want) bool {
 	o := p.Object(want.Route.Key)
 	here := p.Hint(o)
-	if !want.TakerLoad.Seen || o.Home == want.Taker || here.Rate < access.Busy || p.strayed(want) ||
+	if !want.TakerLoad.Seen && !p.anchors(here, want) || o.Home == want.Taker || here.Rate < access.Busy || p.strayed(want) ||
 		Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) == want.Taker {
 		return false
 	}
 	p.Router.SendToShelf(&wire.WantAck{Taker: want.Taker, Key: want.Route.Key, Declined: here})
 	return true
+}
+
+// anchors reports whether an object stays even for an operation that has chased its objects enough. It is part of a sale,
+// and that operation has nothing busy. One such cart would otherwise drag the sale away, with thousands behind it.
+func (p *policy) anchors(here wire.ObjectHint, want *wire.Want) bool {
+	return p.Stats.Swamped && here.Rate >= access.Hot && want.TakerLoad.Rate < access.Busy
 }
 
 // strayed reports whether an object is wanted by the region of nearly all its users, to meet another busy one there.
@@ -120,6 +125,13 @@ func (p *policy) strayed(want *wire.Want) bool {
 
 // Declined sends the waiters to the object.
 func (p *policy) Declined(key object.Key, q *exec.Queue, hint wire.ObjectHint) {
+	for _, w := range slices.Clone(q.Waiters) {
+		if r := w.Request; chasedEnough(r) && hint.Rate >= access.Hot && p.claim(r, p.ID, key).Rate < access.Busy {
+			p.Queues.Dismiss(w) // it stops chasing there instead: see anchors
+			exec.SetHost(r, hint.Place.Shelf)
+			p.sendWithObjects(r, hint.Place.Shelf)
+		}
+	}
 	p.follow(key, q, hint)
 }
 
