@@ -67,8 +67,8 @@ Eight puts of 200 kB at a time made small writes wait 2.4 s at 20 Mbit/s. Lettin
 The holder already had a throttle for large operations, but its input was a fixed 64 MiB a second. Writes of over about 20 KiB now also need room in a window, and wait outside the log.
 I also tried counting them only until they commit, so that no client would wait for a slow follower. But a commit takes the emptiest link, and another's queue grew to 2.1 s in the simulator.
 
-Somebody waits for these, so 256 KiB may always be under way. With that on top of the window, the longest wait was 1.0 to 1.8 s in four runs on a quiet machine. It now counts within the window.
-Renewing it every half second, for the sake of a stalled follower, was a rate that no queue could lower: two shelves then filled a link for 5 s.
+Somebody waits for these, so 128 KiB may always be under way. With 256 KiB on top of the window, the longest wait was 1.0 to 1.8 s in four runs on a quiet machine. Within the window, and with half of the operations from afar, two runs gave 1.2 and 2.1 s. With 128 KiB, one gave 1.0 s.
+Renewing that credit every half second, for the sake of a stalled follower, was a rate that no queue could lower: two shelves then filled a link for 5 s.
 So the price is that a follower which falls silent holds up further large writes for up to 2 s.
 
 ## What is not paced or resumed

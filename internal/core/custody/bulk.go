@@ -16,7 +16,7 @@ const (
 	maxFlushes = 4096
 	// largeWriteCredit is how many bytes of clients' large writes may always be under way.
 	// Somebody waits for those, so a few need not wait for the window to open.
-	largeWriteCredit = 256 << 10
+	largeWriteCredit = 128 << 10
 )
 
 // flusher is what bulk needs of the Raft group.

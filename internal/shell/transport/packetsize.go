@@ -34,12 +34,14 @@ func (d *dialer) diagnose(stalled context.Context, p *peer, addr string) {
 	if err != nil {
 		return
 	}
+	began := d.now()
 	s, err := d.verify(tcp, p, addr)
 	if err != nil {
 		return
 	}
 	s.end()
-	if !d.sleep(slowHandshake) || stalled.Err() != nil {
+	starved := d.now()-began > slowHandshake // such a peer ends its handshakes in any order
+	if starved || !d.sleep(slowHandshake) || stalled.Err() != nil {
 		return
 	}
 	d.mu.Lock()
