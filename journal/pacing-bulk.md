@@ -70,6 +70,7 @@ I also tried counting them only until they commit, so that no client would wait 
 Somebody waits for these, so 128 KiB may always be under way. With 256 KiB on top of the window, the longest wait was 1.0 to 1.8 s in four runs on a quiet machine. Within the window, and with half of the operations from afar, two runs gave 1.2 and 2.1 s. With 128 KiB, one gave 1.0 s.
 Renewing that credit every half second, for the sake of a stalled follower, was a rate that no queue could lower: two shelves then filled a link for 5 s.
 So the price is that a follower which falls silent holds up further large writes for up to 2 s.
+On unlimited links, the first nine seconds of those puts moved 131 Mbit/s, against 180 at 1261a67a, in one run each. A target of 90 ms for them gained nothing (97).
 
 ## What is not paced or resumed
 A snapshot starts again under a new leader, whose state is another. Smaller writes are not paced, and enough of them fill a narrow link.

@@ -107,4 +107,4 @@ func (w *Window) noise() time.Duration {
 }
 
 // Lost gives up on all that is under way, and starts again at Least.
-func (w *Window) Lost() { *w = Over(w.base) }
+func (w *Window) Lost() { *w = Window{base: w.base, noisy: w.noisy} }

@@ -80,6 +80,7 @@ func TestStepsThatAreNeverConfirmedDoNotStopTheirSender(t *testing.T) {
 func TestAWindowOpensOnAnEmptyLinkBetweenBusyMachines(t *testing.T) {
 	w, random := ThroughLogs().window, rand.New(rand.NewPCG(1, 2))
 	w.base = 150 * time.Millisecond
+	w.Lost() // as after any idle time
 	for trips := 0; w.Size() < Most; trips++ {
 		piece := w.Room() / 3
 		w.Sent(3 * piece)
