@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// The gap between rounds grows from nothing at easyStrain to longestGap at fullStrain.
-	easyStrain, fullStrain = 0.5, 0.85
-	longestGap             = 12 * time.Millisecond
+	easyStrain, fullStrain = 0.5, 0.9
+	longestGap             = 24 * time.Millisecond
 	// usefulCores is how many processors a proxy's operations can keep busy: one for the core, and one for the sockets and the log.
 	usefulCores = 2
 )
@@ -28,6 +28,8 @@ func (p *pacer) endWindow(length, ran, queued time.Duration, cores int) {
 	p.before = total
 }
 
+// gap grows with the square of the strain's excess. The first milliseconds save most, and the last are only for a proxy that would otherwise refuse work.
 func (p *pacer) gap() time.Duration {
-	return time.Duration(float64(longestGap) * min(max(p.strain-easyStrain, 0)/(fullStrain-easyStrain), 1))
+	excess := min(max(p.strain-easyStrain, 0)/(fullStrain-easyStrain), 1)
+	return time.Duration(float64(longestGap) * excess * excess)
 }

@@ -12,17 +12,19 @@ func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
 		want        time.Duration
 	}{
 		"the usual load":       {30, 10, 1, 0},
-		"one busy core of one": {90, 0, 1, longestGap},
-		"one busy core of two": {90, 0, 2, 0},
-		"two busy of many":     {180, 0, 32, longestGap},
-		"a crowded machine":    {15, 85, 2, longestGap},
+		"half of one core":     {50, 0, 1, 0},
+		"most of one core":     {70, 0, 1, 6 * time.Millisecond},
+		"one busy core of one": {95, 0, 1, 24 * time.Millisecond},
+		"one busy core of two": {95, 0, 2, 0},
+		"two busy of many":     {190, 0, 32, 24 * time.Millisecond},
+		"a crowded machine":    {15, 85, 2, 24 * time.Millisecond},
 	} {
 		var p pacer
 		const windows = 20
 		for i := range time.Duration(windows + 1) {
 			p.endWindow(100, i*c.ran, i*c.queued, c.cores)
 		}
-		if p.gap() != c.want {
+		if p.gap().Round(10*time.Microsecond) != c.want {
 			t.Errorf("%s: a gap of %v", name, p.gap())
 		}
 		if p.endWindow(100, windows*c.ran, windows*c.queued, c.cores); p.gap() != 0 {
