@@ -132,7 +132,7 @@ func tune(heap *collector, collects bool) {
 		} else if cores < usualBelow {
 			p = usualProfile
 		}
-		adjust(func() { processors.profile = p.processors })
+		adjust(func() { processors.profile = min(p.processors, cores) })
 		if collects {
 			heap.review(p)
 		}
