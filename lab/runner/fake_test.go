@@ -167,7 +167,9 @@ func (f *fake) Atlas() *atlas.Atlas                       { return f.atlas }
 
 func (*fake) Complete() bool { return true }
 
-func (*fake) Freshness() node.Freshness  { return node.CaughtUp }
+func (*fake) Freshness() node.Freshness       { return node.CaughtUp }
+func (f *fake) SpendSpare(time.Duration) bool { return false }
+
 func (f *fake) Diverts() bool            { return false }
 func (f *fake) Prove(time.Duration) bool { return true }
 func (f *fake) Hurry()                   {}

@@ -34,10 +34,10 @@ type links struct {
 	members [][]*peer // by region
 	rank    int       // of this proxy among its region's members
 
-	dirty   []*peer   // those with a packet in the making
-	sealed  []*packet // until the round's end is known
-	flushAt time.Duration
-	pace    time.Duration // see node.Output
+	dirty     []*peer   // those with a packet in the making
+	sealed    []*packet // until the round's end is known
+	flushAt   time.Duration
+	pace, gap time.Duration // see node.Output
 }
 
 type peer struct {
@@ -197,6 +197,7 @@ func (l *links) seal(now time.Duration, pay func(activity, time.Duration)) {
 		if !p.hurried {
 			due = max(due, p.lingeredAt+linger)
 		}
+		due -= l.gap
 		if now < due {
 			lingering = append(lingering, p)
 			l.flushBy(due)

@@ -25,6 +25,7 @@ import (
 type puppet struct {
 	now       node.Clock
 	received  int
+	synced    atomic.Uint64
 	wake, gap time.Duration
 	woken     chan struct{}
 }
@@ -36,7 +37,7 @@ func (p *puppet) Begin(now node.Clock) {
 	}
 }
 func (p *puppet) Receive(object.ProxyID, wire.Message) { p.received++ }
-func (p *puppet) Synced(uint64)                        {}
+func (p *puppet) Synced(serial uint64)                 { p.synced.Store(serial) }
 func (p *puppet) Finish() *node.Output                 { return &node.Output{Wake: p.wake, Gap: p.gap} }
 
 func startLoop(t *testing.T) (*loop, *puppet) {
@@ -248,5 +249,19 @@ func TestTheLeaseOnTheAtlasEndsByTheWallClockToo(t *testing.T) {
 	l.wall.skew.Store((2 * time.Hour).Milliseconds())
 	if b.Freshness() == node.CaughtUp || b.Complete() {
 		t.Error("the lease outlasts a jump of the wall clock")
+	}
+}
+
+func TestASyncThatHasEndedWaitsForNoGap(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	l, p := startLoop(t)
+	l.enqueue(func() { p.gap = time.Hour; l.synced(7) }, unlimited)
+	for began := time.Now(); p.synced.Load() != 7 || !l.spendSpare(time.Hour/2); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("the core has heard of sync %d, and rests for %v", p.synced.Load(), time.Duration(l.spare.Load()))
+		}
+	}
+	if l.spendSpare(time.Hour / 2) {
+		t.Error("a rest has paid for more than its length")
 	}
 }

@@ -155,7 +155,7 @@ func TestAFullProxysPaceHoldsAtBothEndsOfALink(t *testing.T) {
 			pace time.Duration
 			want [2]int
 		}{{pace, [2]int{1, 1}}, {0, [2]int{3, 0}}} {
-			full.SetPace(step.pace)
+			full.SetPace(step.pace, 0)
 			if got := burst(full, fromFull); got != step.want {
 				t.Errorf("at a pace of %v, its own batches are %v", step.pace, got)
 			}
@@ -167,6 +167,10 @@ func TestAFullProxysPaceHoldsAtBothEndsOfALink(t *testing.T) {
 			if got := burst(other, fromOther); got != step.want {
 				t.Errorf("at a pace of %v, its peer's batches are %v", step.pace, got)
 			}
+		}
+		full.SetPace(pace, pace)
+		if got := burst(full, fromFull); got != [2]int{3, 0} {
+			t.Errorf("with rounds as far apart as the pace, the batches are %v", got)
 		}
 	})
 }

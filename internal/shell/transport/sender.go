@@ -78,7 +78,7 @@ type sender struct {
 	// unknownTarget is called when a peer passes on a frame for a proxy that the atlas lacks.
 	unknownTarget func(came *peer)
 
-	pace        atomic.Int64 // see Links.SetPace
+	pace, gap   atomic.Int64 // see Links.SetPace
 	dirty       []*conn
 	parked      parkedFrames
 	stalled     *peer         // whose link was lately found broken
@@ -163,7 +163,13 @@ const (
 )
 
 // SetPace sets the least time between two writes on any link, at both of its ends. It holds for urgent messages too.
-func (l *Links) SetPace(pace time.Duration) { l.sender.pace.Store(int64(pace)) }
+//
+// Gap is the least time between this proxy's rounds. That much of any pace is kept anyway, and a
+// batch that was put off within it would wait until the proxy next wakes.
+func (l *Links) SetPace(pace, gap time.Duration) {
+	l.sender.pace.Store(int64(pace))
+	l.sender.gap.Store(int64(gap))
+}
 
 func (s *sender) flush() {
 	now, lingering, pace := s.now(), s.dirty[:0], time.Duration(s.pace.Load())
@@ -173,6 +179,7 @@ func (s *sender) flush() {
 		if !c.hurried {
 			due = max(due, c.sealed+linger)
 		}
+		due -= time.Duration(s.gap.Load())
 		if now < due {
 			lingering = append(lingering, c)
 			s.flushBy(due, now)

@@ -38,7 +38,12 @@ type Core interface {
 	AwaitRound()
 	// Hurry ends the core's rest between two rounds. It does not block.
 	Hurry()
+	// SpendSpare takes some time out of the rest that the core is having, and reports whether there was that much.
+	SpendSpare(time.Duration) bool
 }
+
+// leastCost is what the cheapest operation takes in a large batch.
+const leastCost = 40 * time.Microsecond
 
 func NewDoor(core Core) *Door { return &Door{core: core} }
 
@@ -46,7 +51,7 @@ func NewDoor(core Core) *Door { return &Door{core: core} }
 func (d *Door) Pass(claim admission.Claim, timeout time.Duration) (v Verdict, waited time.Duration) {
 	d.mu.Lock()
 	now := systemclock.Mono()
-	if d.closed || d.doorway.Enters(claim.Priority, now) {
+	if d.closed || d.entersInRest(now) || d.doorway.Enters(claim.Priority, now) {
 		d.arm()
 		d.mu.Unlock()
 		return Verdict{}, 0
@@ -63,6 +68,16 @@ func (d *Door) Pass(claim admission.Claim, timeout time.Duration) (v Verdict, wa
 		v = Verdict{Refused: true, Unpaced: true}
 	}
 	return v, systemclock.Mono() - now
+}
+
+// entersInRest lets a request past the quotas while the core sleeps for longer than those would take. All that came
+// in a gap between rounds arrives at once, and any that waited would end the gap that makes them cheap.
+func (d *Door) entersInRest(now time.Duration) bool {
+	if d.doorway.KeepsWaiting() || !d.core.SpendSpare(leastCost) {
+		return false
+	}
+	d.doorway.turns.Count(now)
+	return true
 }
 
 func tell(told chan<- Verdict, v Verdict) { told <- v }

@@ -24,6 +24,19 @@ type rounds func()
 func (r rounds) AwaitRound() { r() }
 func (rounds) Hurry()        {}
 
+func (rounds) SpendSpare(time.Duration) bool { return false }
+
+// sleeper is a core with some time to spare.
+type sleeper struct {
+	rounds
+	spare time.Duration
+}
+
+func (s *sleeper) SpendSpare(cost time.Duration) bool {
+	s.spare -= cost
+	return s.spare >= 0
+}
+
 // doorstep is a door, and what has become of those who came to it.
 type doorstep struct {
 	t     *testing.T
@@ -179,6 +192,8 @@ func TestAPollIncludesARoundOfTheCore(t *testing.T) {
 // restingCore begins a round only when it is hurried.
 type restingCore chan struct{}
 
+func (restingCore) SpendSpare(time.Duration) bool { return false }
+
 func (c restingCore) AwaitRound() { <-c }
 func (c restingCore) Hurry()      { c <- struct{}{} }
 
@@ -214,5 +229,15 @@ func TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout(t *testing.T) {
 		}
 		time.Sleep(round)
 		synctest.Wait()
+	})
+}
+
+func TestACoresRestPaysForRequestsBeyondTheQuota(t *testing.T) {
+	onDoorstep(t, func(t *testing.T, l *doorstep) {
+		l.door.core = &sleeper{func() {}, 100 * leastCost}
+		l.arrive(flood, object.Low, 4*PerPoll)
+		if l.started[flood] != 100+PerPoll {
+			t.Errorf("%d have started", l.started[flood])
+		}
 	})
 }
