@@ -134,6 +134,33 @@ func TestShortTimeoutsMakeNoRush(t *testing.T) {
 	}
 }
 
+func TestInARushACallerGainsNothingByAskingOften(t *testing.T) {
+	const callers, gap, now = 1000, time.Millisecond, start + Patience + RushAfter
+	var l Line[int]
+	keepRefusing(&l, user(1, ReadCost), RushAfter, false)
+	for _, step := range []struct {
+		wait  time.Duration
+		share float64
+	}{{Target / 2, 0}, {Target * 3 / 4, 0.5}, {Target + gap, 1}} {
+		for time.Duration(l.Len())*gap < step.wait {
+			join(&l, user(object.Caller(callers+l.Len()), ReadCost), 1)
+		}
+		refused := 0
+		for caller := range object.Caller(callers) {
+			first := l.TurnsAway(user(caller, ReadCost), Target, gap, now)
+			if first {
+				refused++
+			}
+			if l.TurnsAway(user(caller, ReadCost), Target, gap, now+time.Microsecond) != first {
+				t.Fatal("a caller has drawn a second lot")
+			}
+		}
+		if !near(float64(refused), step.share*callers, 0.15) {
+			t.Errorf("%d of %d are turned away from a line of %v", refused, callers, step.wait)
+		}
+	}
+}
+
 func TestInALongRushOnlyTheCallersThatCrowdAreTurnedAwayAtOnce(t *testing.T) {
 	const gap, now = 10 * time.Millisecond, start + Patience + RushAfter
 	var l Line[int]

@@ -19,7 +19,7 @@ func admit(turns *Turns, perSecond int, now time.Duration) time.Duration {
 
 // askedBack counts those of a refused backlog who are to return in each second.
 func askedBack(turns *Turns, priority object.Priority, backlog int, now time.Duration) (counts [LongestAbsence / time.Second]int) {
-	var line LastTurn
+	line := LastTurn{at: now + 1} // it has long been refusing
 	for range backlog {
 		counts[turns.Give(&line, priority, now)/time.Second]++
 	}
@@ -60,6 +60,30 @@ func TestTheBacklogOfAnOutageIsNotAskedBackAtThePaceOfTheOutage(t *testing.T) {
 		if counts := askedBack(&turns, object.Low, 3*fewestReturns, admit(&turns, perSecond, start)); !near(float64(counts[0]), fewestReturns, 0.1) {
 			t.Errorf("at %d a second, they return in these numbers: %v", perSecond, counts)
 		}
+	}
+}
+
+func TestNobodyStaysAwayMuchLongerThanTheRefusalsHaveLasted(t *testing.T) {
+	var turns Turns
+	var line LastTurn
+	for lasted := time.Duration(0); lasted < 10*time.Second; lasted += time.Second / (10 * fewestReturns) {
+		if turn := turns.Give(&line, object.Low, start+lasted); turn <= 0 || turn > lasted+firstAbsence || turn < lasted/2 {
+			t.Fatalf("after %v one is asked back in %v", lasted, turn)
+		}
+	}
+}
+
+func TestSparingTurnsLeaveHalfOfThePaceToOthers(t *testing.T) {
+	const perSecond = 4000
+	var turns Turns
+	var line LastTurn
+	var last time.Duration
+	now := admit(&turns, perSecond, start)
+	for range 5 * perSecond {
+		last = turns.GiveSparingly(&line, object.Low, now)
+	}
+	if !near(last.Seconds(), 10, 0.05) {
+		t.Errorf("five seconds' worth return in %v", last)
 	}
 }
 

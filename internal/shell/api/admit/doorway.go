@@ -147,7 +147,7 @@ func (d *Doorway[T]) refuse(now time.Duration, tell func(T, Verdict)) {
 		default:
 			return
 		}
-		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.Give(&d.entrances[w.Priority].lastTurn, w.Priority, now)})
+		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.GiveSparingly(&d.entrances[w.Priority].lastTurn, w.Priority, now)})
 		*w = admission.Waiter[T]{}
 	}
 }
