@@ -173,6 +173,7 @@ func (f *fake) SpendSpare(time.Duration) bool { return false }
 func (f *fake) Diverts() bool            { return false }
 func (f *fake) Prove(time.Duration) bool { return true }
 func (f *fake) Hurry()                   {}
+func (f *fake) Ration() float64          { return 0 }
 func (f *fake) AwaitRound()              {}
 
 func (f *fake) Stats() node.Stats {

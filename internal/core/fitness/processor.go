@@ -53,6 +53,7 @@ type Processor struct {
 	load       Load
 	delay      time.Duration
 	pacer      pacer
+	ration     ration
 }
 
 // BeginRound takes the time at which a round begins, and that at which it was due at the latest.
@@ -92,6 +93,7 @@ func (p *Processor) lose(lost, passed time.Duration) {
 
 func (p *Processor) endWindow(now time.Duration) {
 	ran, queued := p.ran, p.queued
+	p.ration.endWindow(now-p.windowAt, ran, queued, p.Clocks.Cores)
 	if p.Clocks.Load != nil {
 		ran, queued = p.Clocks.Load(ran, queued)
 	}

@@ -23,6 +23,8 @@ const (
 	introduction = 2 * time.Second
 	// mostCalled is enough to keep the throttle's seats busy, and leaves half of a poll at the door to operations.
 	mostCalled = PerPoll / 2
+	// rationShare is the part of its time that a proxy which is short of it gives to the cryptography of handshakes.
+	rationShare = 0.1
 	// longestInLine is about when a browser gives up.
 	longestInLine = 30 * time.Second
 	// staleAfter is half of the time that other clients allow.
@@ -46,21 +48,28 @@ const (
 // Within a rank the oldest goes first, unless it is stale. Then more come than can be served, and the
 // newest goes first, since its client is the least likely to give up during the handshake.
 //
+// A request that waits keeps its connection, so any stall brings new ones. Each costs as much as several operations.
+// A proxy that is short of time must therefore ration them, or they would keep the backlog from draining, and so bring yet more.
+//
 // Invariants:
 //   - A visit is either in the line or placed, and present counts both kinds.
-//   - While anybody is in line, mostCalled are being called, or the alarm is set for when a place can be taken.
+//   - While anybody is in line, mostCalled are being called, or the alarm is set for when the next can be.
 type Lobby struct {
+	// Ration, which may be set before the first visit, is how many cores the proxy gets if it wants more, and otherwise 0.
+	Ration func() float64
+
 	places  int
 	evicted atomic.Uint64
 
-	mu       sync.Mutex
-	line     *btree.BTreeG[*visit]
-	tickets  uint64
-	placed   list.List // of *visit, oldest first
-	called   int
-	present  map[netip.Prefix]int
-	suspects source.Set
-	alarm    *time.Timer
+	mu        sync.Mutex
+	line      *btree.BTreeG[*visit]
+	tickets   uint64
+	placed    list.List // of *visit, oldest first
+	called    int
+	paidUntil time.Time // when the ration will have covered the handshakes that have begun
+	present   map[netip.Prefix]int
+	suspects  source.Set
+	alarm     *time.Timer
 }
 
 // visit is a connection's stay in the lobby, whose lock guards it.
@@ -77,7 +86,7 @@ func newLobby(places int) *Lobby {
 	before := func(a, b *visit) bool {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.ticket, b.ticket)) < 0
 	}
-	return &Lobby{places: places, line: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true}), present: map[netip.Prefix]int{}}
+	return &Lobby{Ration: func() float64 { return 0 }, places: places, line: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true}), present: map[netip.Prefix]int{}}
 }
 
 // handshakeClaim is that of every new connection. On a small machine that is full, even the throttle's
@@ -191,6 +200,10 @@ func (l *Lobby) change(do func()) {
 	defer l.mu.Unlock()
 	do()
 	for l.called < mostCalled && l.line.Len() > 0 {
+		if owed := time.Until(l.paidUntil); owed > 0 {
+			l.wakeAfter(owed)
+			return
+		}
 		v := l.next()
 		if !l.makeRoomFor(v) {
 			return
@@ -198,7 +211,16 @@ func (l *Lobby) change(do func()) {
 		l.line.Delete(v)
 		v.since, v.place = time.Now(), l.placed.PushBack(v)
 		l.called++
+		l.pay()
 		close(v.call)
+	}
+}
+
+// pay takes one handshake from the ration, if there is one.
+func (l *Lobby) pay() {
+	if cores := l.Ration(); cores > 0 {
+		price := min(time.Duration(float64(HandshakeCost)/(cores*rationShare)), mostOwed)
+		l.paidUntil = time.Now().Add(max(time.Until(l.paidUntil), -mostOwed) + price)
 	}
 }
 
@@ -241,6 +263,8 @@ func (l *Lobby) Waiting() int {
 
 func (l *Lobby) wakeAfter(wait time.Duration) {
 	if l.alarm == nil {
-		l.alarm = time.AfterFunc(wait, func() { l.change(func() { l.alarm = nil }) })
+		l.alarm = time.AfterFunc(wait, func() { l.change(func() {}) })
+	} else {
+		l.alarm.Reset(wait)
 	}
 }

@@ -258,3 +258,27 @@ func TestNoHandshakeIsBegunForAClientThatHasLeft(t *testing.T) {
 		_, _ = near.Close(), far.Close()
 	}
 }
+
+func TestAProxyThatIsShortOfTimeRationsHandshakes(t *testing.T) {
+	inVenue(t, 10_000, func(t *testing.T, v *venue) {
+		const crowd, cores = 1000, 0.5
+		shortUntil := time.Now().Add(2 * time.Second)
+		v.Lobby.Ration = func() float64 {
+			if time.Now().Before(shortUntil) {
+				return cores
+			}
+			return 0
+		}
+		for address := range crowd {
+			v.stall(address)
+		}
+		time.Sleep(time.Until(shortUntil) - time.Millisecond)
+		spent := time.Duration(crowd-v.Lobby.Waiting()) * HandshakeCost
+		if share := spent.Seconds() / (2 * cores); share < rationShare*0.9 || share > rationShare*1.1 {
+			t.Errorf("handshakes got %.2f of its time", share)
+		}
+		if time.Sleep(mostOwed); v.Lobby.Waiting() > 0 {
+			t.Errorf("%d still wait, though it has time again", v.Lobby.Waiting())
+		}
+	})
+}
