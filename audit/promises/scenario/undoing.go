@@ -22,9 +22,10 @@ def spoil(objects, args):
         o.value = 0
 `
 
-// revertAmidWrites undoes what bad code wrote, while half of its keys are being given new values, each at another moment.
+// revertAmidWrites undoes what bad code wrote, while half of its keys get new values: a few before it, and the others amid its own writes.
 func revertAmidWrites(r *Run) {
-	const keys, racing, old, spoiled, corrected = 320, 160, 10, 0, 20
+	const early, racing, keys = 20, 160, 320
+	const old, spoiled, corrected = 10, 0, 20
 	c := r.start(size(4, 2))
 	key := func(i int) string { return fmt.Sprintf("price/%d@%s", i, rig.Regions[i%4]) }
 	numbers := make([]int, keys)
@@ -47,16 +48,18 @@ func revertAmidWrites(r *Run) {
 		return output
 	}
 	revert("--dry-run") // which waits for the failover
-	began := time.Now()
-	revert("--dry-run")
-	lasts := time.Since(began) * 5 / 4
+	load.Each(numbers[:early], early, func(i int) { write(i, "good.put", corrected) })
 	var correcting sync.WaitGroup
-	for i := range racing {
-		correcting.Go(func() {
-			c.Sleep(lasts * time.Duration(i) / racing)
+	correcting.Go(func() {
+		var near struct{ Value int } // is among the first that are reverted
+		for end := time.Now().Add(recovery); near.Value != old && time.Now().Before(end) && c.Sleep(5*time.Millisecond); {
+			c.Awake()[0].Send(rig.Request{Path: objects + key(racing)}).Into(&near)
+		}
+		load.Each(numbers[early:racing], racing, func(i int) {
+			c.Sleep(time.Duration(i-early) * 4 * time.Millisecond)
 			write(i, "good.put", corrected)
 		})
-	}
+	})
 	output := revert()
 	correcting.Wait()
 	r.need(!slices.Contains(failed, true), "some prices could not be written")
