@@ -18,4 +18,23 @@ A small table was saved in 72 ways that people's tools have. 44 gave the same by
 a row of totals became `seat/Total-124`. Such a row is now bad.
 
 ## Measured
-400,000 rows took 95 s with `--parallel 1024`, into six proxies with a feed, all on three cores. Its effect on checkouts was not measured.
+400,000 rows took 95 s with `--parallel 1024`, into six proxies with a feed, all on three cores.
+
+## Yielding to checkouts
+I had taken low priority to be enough. `hot-block` ran on ten real proxies of a quiet machine, with and without an import, twice for each row.
+
+| `--parallel` | Checkouts' p50, ms | p99, ms | Shoppers' requests refused |
+|---|---|---|---|
+| 256, the default, which wrote 840 rows a second across the world | 119 and 121, against 119 and 115 | 363 and 358, against 356 and 343 | 0 |
+| 4,096 | 173 and 150, against 117 and 112 | 482 and 442, against 358 and 339 | 147 and 142 |
+
+Priority orders a holder's queue, but thousands of rows that wait, are refused and return still take the proxies' time. A lower limit would be wrong for some other cluster.
+So the import has [a window](../internal/shell/importer/window.go), which halves when its rows begin to take longer. That was measured only where import, load and six proxies shared three cores, in one run each:
+
+| | Checkouts' p50 and p99, ms | Refused | Rows in 14 s |
+|---|---|---|---|
+| No import | 36, 87 | 0 | |
+| 4,096 rows under way | 266, 1,250 | 297 | 5,993 without a hole |
+| A window of up to 4,096 | 87, 179 | 0 | 22,606 |
+
+So an import still slows checkouts where it uses up the last idle processor, and `--rate` is for that. With the default it wrote 880 rows a second across the world.

@@ -59,7 +59,7 @@ After a lost region, retirement took three times as long as before it was paced.
   So a window now measures its noise, by how far round trips fall from one to the next, and allows up to 90 ms for it. That gave about 5.5 s.
   Only gives and loads do so: a follower's backlog took its own large pieces for noise, and made a queue of 620 ms.
 
-On a quiet machine, 1261a67a showed objects still to move for 4.5 s in two runs, and for 6 s in one whose host took time. Now that is 5, 5.5 and 5.5 s.
+On a quiet machine, 1261a67a showed objects still to move for 4.5 s in two runs, and for 6 s in one whose host took time. Now that is 5, 5.5 and 5.5 s. On three busy cores it was 6.5 s, and is 8.
 The second that is left is the window's start from 16 KiB. A larger start would cost seconds on a lossy link, which at first looks just like a fast one.
 
 ## Clients' large writes
@@ -72,8 +72,16 @@ Renewing that credit every half second, for the sake of a stalled follower, was 
 So the price is that a follower which falls silent holds up further large writes for up to 2 s.
 On unlimited links, the first nine seconds of those puts moved 131 Mbit/s, against 180 at 1261a67a, in one run each. A target of 90 ms for them gained nothing (97).
 
+## `make stress` as a whole
+Its 15 cases ran three at a time on three cores of an overloaded machine, where it wants twelve. That was before the last changes to noise and large writes. Thirteen passed:
+a lost region cost 0.8 to 1.2 s in its six cases, a drain 1.8 s, the lossy drain 1.4 s, and broken pairs 0.7 to 1.1 s.
+
+One proxy's large packets cost 2.1 s. By itself, that case gave 1.5 to 1.8 s in four runs.
+The ten minutes of visits had a wait of 3.6 s before any fault, while all ten proxies' syncs took over 100 ms. Their traffic followed the machine's load, and ended at 1.28 times its start.
+By itself on two cores, that case went from 7.5 to 8.4 Mbit/s, and its longest wait was 1.2 s.
+
 ## What is not paced or resumed
 A snapshot starts again under a new leader, whose state is another. Smaller writes are not paced, and enough of them fill a narrow link.
 
 A tester drained a region over links of 20 Mbit/s that also had 2% of loss and queues of a second, and an operation waited 2.8 s. That was not traced, and has not come again:
-since both shelves are flushed at once, four runs gave 0.8 to 1.1 s. The same links without a drain gave 0.9 s. `make stress` has the case.
+since both shelves are flushed at once, five runs gave 0.8 to 1.4 s. The same links without a drain gave 0.9 s. `make stress` has the case.
