@@ -12,7 +12,7 @@ func TestWhileWorkIsAsideTheLoadIsReckonedFromTheRounds(t *testing.T) {
 	for i, step := range []struct {
 		aside       bool
 		waits, load time.Duration
-	}{{false, 10, 110}, {true, 10, roundsPart}, {true, 300, 3 * roundsPart}, {false, 10, roundsPart}, {false, 10, 110}} {
+	}{{false, 10, 110}, {true, 10, 1}, {true, 300, 3}, {false, 10, 1}, {false, 10, 110}} {
 		aside = step.aside
 		rounds++
 		waited += step.waits
