@@ -19,3 +19,6 @@ The gain of the first change is now spent on rest: a crowd's pass is given 350 m
 | 4e26e8ba | 244, 223 ms | 760, 529 | 1.48, 1.41 | 42, 52 |
 | the cheaper turn | 201, 186 | 638, 543 | 1.59, 1.59 | 26, 24 |
 | the same, with passes given 250 ms | 198 | 578 | 1.65 | 30 |
+| and the edition, with passes given 350 ms (b1a52f7c9) | 203 | **391** | **1.37** | 24 |
+
+The last row is one run. It had 5.2 kB/s for each watcher, and none was stale. One writer should keep about 15,000 such watchers within 500 ms, which is extrapolated.
