@@ -78,6 +78,14 @@ func (w *Window) Yield(now time.Duration) {
 	}
 }
 
+// Widen skips the first four doublings of a window whose requests will cost the holder next to nothing.
+// If that turns out to be wrong, their waits shrink it as usual.
+func (w *Window) Widen(now time.Duration) {
+	if !w.Strained(now) {
+		w.size = max(w.size, 16*w.first)
+	}
+}
+
 // Use is the part of the window that is taken.
 func (w *Window) Use() float64 {
 	if w.stuck {

@@ -137,12 +137,13 @@ func (x *rejections) farShelf(r *wire.OpRequest) (far object.ShelfID) {
 }
 
 // guess tries a call on the values that this proxy has last seen. Renew is set if those are missing or old.
+// Without them it takes the call to fare as nearly all others do.
 func (x *rejections) guess(r *wire.OpRequest, question *wire.SharedRead) (doomed, renew bool) {
 	seen := make([]object.Value, len(question.Keys))
 	for i, key := range question.Keys {
 		value, age, found := x.shared.Seen(question.Shelf, key)
 		if !found {
-			return false, true
+			return x.Router.Rush(question.Shelf).SoldOut(), true
 		}
 		seen[i] = value
 		renew = renew || age > guessLife

@@ -30,7 +30,8 @@ func (s *Shelf) tellOfHeat(answer *wire.Answer, keys []object.Key) {
 // Demand counts what is answered, so a holder that is slow shows a rush only by its queue.
 func (s *Shelf) rush() *wire.Rush {
 	demand, rejections := s.Stats.HotDemand(s.Env.Now)
-	if int(demand) < s.Env.Scale.Of(rushFrom) && !s.Env.Backlogged || s.tours || s.Env.View.Format.InUse < wire.RushesSince {
+	calm := int(demand) < s.Env.Scale.Of(rushFrom) && int(rejections) < s.Env.Scale.Of(2*rejectingFrom) && !s.Env.Backlogged
+	if calm || s.tours || s.Env.View.Format.InUse < wire.RushesSince {
 		return nil
 	}
 	if s.lastRushAt != s.Env.Now {

@@ -47,3 +47,6 @@ func (*SharedRead) Since() format.Version { return RushesSince }
 
 // Addressee implements ShelfMessage.
 func (m *SharedRead) Addressee() object.ShelfID { return m.Shelf }
+
+// SoldOut reports whether nearly all that is asked of the shelf is calls that are rejected.
+func (r Rush) SoldOut() bool { return r.Rejections > 0.9*r.Demand }
