@@ -216,7 +216,8 @@ func TestASharedReadFollowsAnObjectThatHasLeft(t *testing.T) {
 		story.Intercept(s.Stage, story.All[*wire.ArrowUpdate])
 		story.Intercept(s.Stage, story.All[*wire.ArrowBroadcast])
 		given := story.Watch(s.Stage, story.Carries(s.block))
-		s.Inject(s.Machine("osaka-1"), s.Machine(venue), &wire.Want{Route: wire.Route{Key: s.block}, Taker: s.Shelf("osaka-1")})
+		busy := wire.ObjectHint{Rate: 100} // a sale does not move for less
+		s.Inject(s.Machine("osaka-1"), s.Machine(venue), &wire.Want{Route: wire.Route{Key: s.block}, Taker: s.Shelf("osaka-1"), TakerLoad: busy})
 		s.Await("the parcel", given.Any)
 		s.MustPut("osaka-1", s.block, "7")
 		read := s.Read(shopper, s.block)
