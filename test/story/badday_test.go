@@ -180,6 +180,18 @@ func TestNobodyWaitsOutTheLeaseOfAnIdleHolderWhosePortIsClosed(t *testing.T) {
 	})
 }
 
+func TestAnUndatedRequestDoesNotWaitForAVoterWhosePortIsClosed(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		writes := &steadyWrites{s: s, at: "osaka-2", key: s.Create("osaka-2")}
+		s.Machine("osaka-2").Undated = true
+		votersOf(s, s.Shelf("osaka-2"))[2].Kill()
+		writes.run(time.Second)
+		if writes.failed > 0 || writes.longest > 150*time.Millisecond {
+			t.Errorf("%d writes failed, and one took %v", writes.failed, writes.longest)
+		}
+	})
+}
+
 // unwrapped is a message, or the one that it carries for a courier.
 func unwrapped(m wire.Message) wire.Message {
 	if relay, relayed := m.(*wire.Relay); relayed {

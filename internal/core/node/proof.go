@@ -81,6 +81,9 @@ func (p *prover) ask() {
 	}
 }
 
+// giveUpRollCalls is for when a voter may have died.
+func (p *prover) giveUpRollCalls() { p.rollCalls = nil }
+
 // pollAt is when all proxies should be asked next, unless a proof comes first.
 func (p *prover) pollAt() (at time.Duration, needed bool) {
 	at = p.polledAt + p.catchUp.askAllEvery()/4
@@ -141,7 +144,7 @@ func (p *prover) end(proved bool, due func(proofWait) bool) {
 // wholeShelf finds a shelf that is led here and has lately heard all its voters, or returns nil.
 func (r *replicaSet) wholeShelf() *custody.Leader {
 	for _, s := range r.shelves {
-		if s.open() && s.leader.Whole() {
+		if s.open() && s.leader.Whole() && !s.group.SuspectsAVoter() {
 			return s.leader
 		}
 	}
