@@ -57,6 +57,27 @@ func TestABackloggedHolderKeepsItsObjectsAndStaysReady(t *testing.T) {
 	}
 }
 
+func TestABackloggedHolderHasItsReadsSharedHoweverFewItAnswers(t *testing.T) {
+	s := toiling(t)
+	key, other, holder := s.Create("osaka-2"), s.Create("osaka-2"), s.Machine("osaka-2")
+	reader := s.Machine("osaka-3")
+	for id := range uint64(15_000) {
+		s.Inject(reader, holder, &wire.Read{Route: wire.Route{Key: other, Hot: true, Hops: 1, Serial: id + 1}, ReplyTo: wire.ReplyTo{Proxy: reader.ID(), RequestID: id + 1}})
+		if id%25 == 0 {
+			s.Advance(time.Millisecond)
+		}
+	}
+	s.Advance(6 * time.Second)
+	shared := story.Watch(s, story.All[*wire.SharedRead])
+	for range 200 {
+		s.Read(reader.Name, key)
+		s.Advance(10 * time.Millisecond)
+	}
+	if !shared.Any() {
+		t.Error("each read went alone")
+	}
+}
+
 func TestAnAnswerCountsItsHoldersDelayAsAWait(t *testing.T) {
 	s := toiling(t)
 	key := s.Create("osaka-2")

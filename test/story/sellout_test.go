@@ -198,6 +198,20 @@ func TestSharedReadsGoRoundAStopThatLosesThem(t *testing.T) {
 	}
 }
 
+func TestAllTheReadsOfALostBatchAreSoonSharedAgain(t *testing.T) {
+	runSellOut(t, func(s *sellOut) {
+		story.Intercept(s.Stage, func(l story.Sent[*wire.SharedRead]) bool { return l.Message.Stop == wire.AtFront })
+		var reads []*story.Pending
+		for range 2000 {
+			reads = append(reads, s.Read(shopper, s.block))
+		}
+		alone := story.Watch(s.Stage, story.All[*wire.Read])
+		if s.Finish(reads...); alone.Any() {
+			t.Errorf("%d reads went alone", len(alone.Seen))
+		}
+	})
+}
+
 func TestARefusedSharedReadCountsAsLost(t *testing.T) {
 	runSellOut(t, func(s *sellOut) {
 		s.hush()

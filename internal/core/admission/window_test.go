@@ -268,6 +268,17 @@ func TestASilentHolderGetsOnlyProbesButNeverNone(t *testing.T) {
 	}
 }
 
+func TestLossesShrinkAWindowWhileItsHolderAnswersAndIsFull(t *testing.T) {
+	w := newWindow(object.Normal)
+	w.Heard(Patience, Patience, start)
+	for range fill(&w) {
+		w.Lost(start)
+	}
+	if sent := fill(&w); sent != FirstSize/2 {
+		t.Errorf("it got %d", sent)
+	}
+}
+
 func TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain(t *testing.T) {
 	w := newWindow(object.Normal)
 	for range fill(&w) {
