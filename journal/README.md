@@ -73,6 +73,7 @@ These were written after the fact.
 | [real-delays](real-delays.md) | what jitter and loss between regions cost |
 | [patience](patience.md) | how long followers wait for a silent leader |
 | [beats](beats.md) | replacing a busy holder at the speed of the network |
+| [draining a backlog](draining-a-backlog.md) | the eight things that multiplied the work after a fault: turns, resends, handshakes, tokens and the lab's own copies |
 | [silence and overload](silence-and-overload.md) | why a stall must not shrink windows; shedding sales from a full proxy |
 | [missed voters](missed-voters.md) | replacing a dead voter in two seconds |
 | [survivors](survivors.md) | a rule for restarts after a region's loss, and why it was not built |

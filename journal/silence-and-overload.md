@@ -25,6 +25,8 @@ Balance now compares holders, and one with a standing queue sheds from 1.25 time
 | after | 1.8% | none | 4.3 s |
 
 ## What is still wrong
+[Draining a backlog](draining-a-backlog.md) traces what follows, and replaces the second and third rows of the first table.
+
 **`brownout` misses its goal on real processes.** On a quiet machine, 40 proxies answered everything, but checkouts had a p99 of 4.4 s and a longest wait of 6.7 s, with 26,084 answers of 429
 and the busiest proxy at 0.63 of a core (seed 9102, one run). The goal is 1.5 and 3 s. That tree still sent parcels several times, began a handover with a slow beat, and allowed turns twice as long.
 
