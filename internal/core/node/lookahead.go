@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/prefetch"
 	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -31,7 +30,6 @@ type lookahead struct {
 
 	line    []arrival
 	plans   int // made of this line
-	fetched int // how much of its head is in the cache
 	untimed untimed
 
 	offloads bool // a shelf is swamped
@@ -75,31 +73,9 @@ func (l *lookahead) advance() (next arrival, settled bool) {
 	if len(l.line) == 0 {
 		return next, false
 	}
-	if l.fetched == 0 && len(l.line) >= leastLookahead {
-		l.fetched = l.prefetch(l.line)
-		l.speculation.Prefetch()
-	}
-	l.fetched = max(l.fetched-1, 0)
 	next = l.line[0]
 	l.line = l.line[1:]
 	return next, true
-}
-
-// prefetch readies the cache for a batch at the head of some work, and returns its length.
-func (l *lookahead) prefetch(work []arrival) int {
-	work = work[:min(len(work), prefetch.Batch)]
-	requests := make([]*wire.OpRequest, 0, prefetch.Batch)
-	for _, a := range work {
-		if r, isOp := a.message.(*wire.OpRequest); isOp {
-			requests = append(requests, r)
-		}
-	}
-	for _, s := range l.replicas.shelves {
-		if s.open() {
-			s.executor.Prefetch(requests)
-		}
-	}
-	return len(work)
 }
 
 func (l *lookahead) worthwhile(work int) bool {
@@ -139,10 +115,7 @@ func (l *lookahead) mend() {
 func (l *lookahead) plan() {
 	plan := l.speculation.NewPlan(len(l.line))
 	first, last := l.line[:0], []arrival(nil)
-	for i, a := range l.line {
-		if i%prefetch.Batch == 0 {
-			l.prefetch(l.line[i:])
-		}
+	for _, a := range l.line {
 		r, isOp := a.message.(*wire.OpRequest)
 		foresees := func(s *shelfReplica) bool { return s.open() && s.executor.Foresee(r, plan) }
 		if isOp && !slices.ContainsFunc(l.replicas.shelves, foresees) && l.offloads {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/prefetch"
 	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
@@ -185,35 +184,6 @@ func (s *Speculation) Failed() bool { return s.plan == nil }
 // Awaits reports whether an operation is the plan's next, and the helper has yet to run it.
 func (s *Speculation) Awaits(op *object.Operation) bool {
 	return s.UnderWay() && s.plan.ops[s.turn] == op && s.helper.Behind(s.turn+1)
-}
-
-// Prefetch readies the cache for the next batch of guesses, if the helper has finished those.
-func (s *Speculation) Prefetch() {
-	if !s.UnderWay() {
-		return
-	}
-	end := min(s.turn+prefetch.Batch, len(s.plan.guesses))
-	if s.helper.Behind(end) {
-		return
-	}
-	batch := s.plan.guesses[s.turn:end]
-	for i := range batch {
-		prefetch.Value(&batch[i])
-	}
-	for i := range batch {
-		prefetch.Slice(batch[i].found)
-		prefetch.Slice(batch[i].effects.Puts)
-		prefetch.Slice(batch[i].effects.Outcome.Result)
-		prefetch.Slice(batch[i].effects.Outcome.FollowUps)
-	}
-	for i := range batch {
-		for _, put := range batch[i].effects.Puts {
-			prefetch.Slice(put.Value)
-		}
-		for _, f := range batch[i].effects.Outcome.FollowUps {
-			prefetch.Value(f)
-		}
-	}
 }
 
 // UnderWay reports whether some guesses have yet to have their turn.
