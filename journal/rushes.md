@@ -56,6 +56,8 @@ On 400 proxies, before the limit of 1 ms, and without a check of the history:
 | the same, after the holder's return | 1,518 | |
 
 ## What is left
+[The hot holder](the-hot-holder.md) takes these up.
+
 - **The start of a sale.** Its first three seconds have thousands of resent requests, which we did not trace.
 - **Slack.** After a failover or a handover the holder needs many seconds to work off its backlog, since it has only a quarter to spare.
 - **Real processes.** 24 proxies and the generator at full rate collapsed on one machine of 32 virtual cores, with and without the helper. The generator fell seconds behind,
