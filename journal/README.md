@@ -127,6 +127,7 @@ These were written after the fact.
 | | |
 |---|---|
 | [admitting-a-crowd](admitting-a-crowd.md) | a lobby for handshakes, and shares of the cores |
+| [work-aside](work-aside.md) | five ways in which floods and crowds still reached operations |
 | [floods](floods.md) | sharing the API's processor, bodies and connections among clients |
 | [giving-way](giving-way.md) | who loses a connection or a stream when a crowd of accounts fills a proxy |
 | [fair-shares](fair-shares.md) | what users are charged for absent keys and large args; IDs with false dates; a newcomer among a crowd at the throttle |

@@ -49,3 +49,4 @@ The package has one kind of caller, but it has grown. The peer port, uploads, an
 
 Two attacks have become worse, and the cause is not known. On four cores that six proxies shared with the attacker, `many-names` and `crowd-strangers` missed their limits for p99 in two runs of two. The first release met them there, in one.
 With `many-names` the neighbour's p99 was 211 and 266 ms, against 94. No operation failed, and there was no election.
+[work-aside.md](work-aside.md) has the causes, and replaces the factor of one and a half.
