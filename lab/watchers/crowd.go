@@ -248,7 +248,8 @@ func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 		if !t.Live() {
 			c.waiting.Add(-1)
 		}
-		if exit.fellSilent(lapsedOn[i]) {
+		if exit.fellSilent(lapsedOn[i]) && t.Stale {
+			t.Left += ". Its client had said stale, but only because the lease ran out"
 			t.SetStale(false)
 		}
 	}

@@ -26,9 +26,10 @@ type exit struct {
 	left  context.Context
 	token string                    // her own, if she has one: the watchers of a proxy share a client
 	end   atomic.Pointer[time.Time] // nil until it is known
-	// streaming is set from a stream's start until the client asks for another, and so has said that it ended.
+	// streaming is set from a stream's start until the client has closed it and asks for another, and so has said that it ended.
 	streaming atomic.Bool
-	streams   atomic.Int32 // asked for so far
+	open      atomic.Int32 // the client may ask several proxies, and closes all streams but one
+	streams   atomic.Int32 // asked for so far, while none was open
 	reading   atomic.Bool  // the client waits for bytes
 }
 
@@ -90,9 +91,11 @@ type exitTransport struct{ http.RoundTripper }
 
 func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	e := req.Context().Value(exitKey{}).(*exit)
-	e.streaming.Store(false)
-	e.streams.Add(1)
-	e.leaveIfStreamless()
+	if e.open.Load() == 0 {
+		e.streaming.Store(false)
+		e.streams.Add(1)
+		e.leaveIfStreamless()
+	}
 	// After Linger the client may not give up on a silent stream. It would say stale, and so excuse a silent proxy.
 	ctx, hangUp := context.WithCancel(e.left)
 	context.AfterFunc(req.Context(), func() {
@@ -108,6 +111,7 @@ func (t exitTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := t.RoundTripper.RoundTrip(own)
 	if err == nil && resp.StatusCode == http.StatusOK {
 		e.leaveIfStreamless()
+		e.open.Add(1)
 		e.streaming.Store(true)
 		resp.Body = &exitBody{ReadCloser: resp.Body, exit: e, gaveUp: req.Context().Done(), asked: asked, begun: time.Now()}
 	}
@@ -127,9 +131,15 @@ type exitBody struct {
 	over   error  // why nothing after that does, once that is so
 }
 
+// Close is called once.
+func (b *exitBody) Close() error {
+	b.exit.open.Add(-1)
+	return b.ReadCloser.Close()
+}
+
 // Read is called only when the client has passed on all events that it had, so it is the place to hang up.
 func (b *exitBody) Read(p []byte) (int, error) {
-	b.exit.streaming.Store(true) // the client may have asked another proxy too, before it took this stream
+	b.exit.streaming.Store(true) // a request to another proxy may have begun just as this stream did
 	b.exit.reading.Store(true)
 	defer b.exit.reading.Store(false)
 	for b.passes == 0 {

@@ -1,6 +1,8 @@
 package watchers
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -196,6 +198,39 @@ func TestAClientThatSitsOutASilenceGainsNothingByIt(t *testing.T) {
 	defer func() { _ = resp.Body.Close() }()
 	if got, _ := io.ReadAll(resp.Body); len(got) > 0 {
 		t.Errorf("the client gets %q", got)
+	}
+}
+
+// The client asks a second proxy just as the first answers, and a busy generator gets round to that request only later.
+func TestALateRequestToAnotherProxyEndsNoStream(t *testing.T) {
+	t.Parallel()
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}))
+	defer proxy.Close()
+	var e exit
+	ctx := e.attach(t.Context())
+	ask := func(ctx context.Context) (*http.Response, error) {
+		req, _ := http.NewRequestWithContext(ctx, http.MethodGet, proxy.URL, nil)
+		return exitTransport{http.DefaultTransport}.RoundTrip(req)
+	}
+	taken, err := ask(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.end.Store(new(time.Now().Add(-Linger)))
+	withdrawn, withdraw := context.WithCancel(ctx)
+	withdraw()
+	if other, err := ask(withdrawn); err == nil {
+		_ = other.Body.Close()
+	}
+	if ctx.Err() != nil {
+		t.Errorf("the watcher left because %v", context.Cause(ctx))
+	}
+	_ = taken.Body.Close()
+	if _, _ = ask(ctx); !errors.Is(context.Cause(ctx), errStreamless) {
+		t.Error("the watcher may open a new stream after its time")
 	}
 }
 
