@@ -49,6 +49,7 @@ type classTally struct {
 
 func newTally(start, end time.Duration) *tally {
 	t := &tally{start: start, end: end, classes: map[workload.Class]*classTally{}}
+	t.counts.Over1sByRegion = map[string]int{}
 	t.counts.Timeline.Answered = make([]int, int(math.Ceil((end - start).Seconds())))
 	t.counts.Timeline.Offered = make([]int, len(t.counts.Timeline.Answered))
 	return t
@@ -79,6 +80,7 @@ func (t *tally) add(s *Sample) {
 	t.counts.Timeline.Offered[second]++
 	if s.Wait > MicrosOf(time.Second) {
 		t.over1s++
+		t.counts.Over1sByRegion[workload.RegionName(int(s.Region))]++
 	}
 	t.late = append(t.late, s.Late.ms())
 	t.counts.LongestAttemptMs = max(t.counts.LongestAttemptMs, Figure(s.AttemptMs))

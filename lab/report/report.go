@@ -153,12 +153,14 @@ type Phase struct {
 	AnsweredPerS  Figure  `json:"answered_per_s"`
 	AnsweredShare float64 `json:"answered_share"`
 	// Over1sShare includes the operations that were never answered.
-	Over1sShare  float64 `json:"over_1s_share"`
-	Unanswered   int     `json:"unanswered"`
-	Retries      int     `json:"retries"`
-	Throttled    int     `json:"throttled_429"`
-	CrowdedCarts int     `json:"crowded_carts"`
-	HeldBack     int     `json:"held_back"`
+	Over1sShare float64 `json:"over_1s_share"`
+	// Over1sByRegion counts those by their shoppers' region, which tells one bad machine from a full holder.
+	Over1sByRegion map[string]int `json:"over_1s_by_region,omitempty"`
+	Unanswered     int            `json:"unanswered"`
+	Retries        int            `json:"retries"`
+	Throttled      int            `json:"throttled_429"`
+	CrowdedCarts   int            `json:"crowded_carts"`
+	HeldBack       int            `json:"held_back"`
 	// ProcedureErrors counts those of the rejected operations whose procedure did not say no, but went wrong.
 	ProcedureErrors int `json:"procedure_errors,omitempty"`
 	// LongAttempts counts the operations that had an attempt of over LongAttempt.

@@ -39,6 +39,13 @@ func TestPercentilesAreExactAndLeaveOutRejections(t *testing.T) {
 	}
 }
 
+func TestLongWaitsAreCountedByRegion(t *testing.T) {
+	p := Phases(twoPhases, []Sample{{Wait: 5}, {Wait: 2e6, Region: 1}, {Wait: Endless, Region: 1}})[0]
+	if len(p.Over1sByRegion) != 1 || p.Over1sByRegion["tokyo"] != 2 {
+		t.Errorf("got %v", p.Over1sByRegion)
+	}
+}
+
 func TestErrorsAreToldFromRejections(t *testing.T) {
 	samples := append(ladder(), Sample{Class: checkout, Rejected: true}, Sample{Class: checkout, Rejected: true, Faulty: true})
 	if p := Phases(twoPhases, samples)[0]; p.ProcedureErrors != 1 || !strings.Contains(p.String(), "1 of the rejections were ERRORS") {
