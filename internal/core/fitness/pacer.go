@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// The gap between rounds grows from nothing at easyStrain to longestGap at fullStrain.
-	easyStrain, fullStrain = 0.5, 0.9
+	easyStrain, fullStrain = 0.5, 0.8
 	longestGap             = 24 * time.Millisecond
 	// usefulCores is how many processors a proxy's operations can keep busy: one for the core, and one for the sockets and the log.
 	usefulCores = 2

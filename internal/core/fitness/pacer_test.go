@@ -13,10 +13,10 @@ func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
 	}{
 		"the usual load":       {30, 10, 1, 0},
 		"half of one core":     {50, 0, 1, 0},
-		"most of one core":     {70, 0, 1, 6 * time.Millisecond},
-		"one busy core of one": {95, 0, 1, 24 * time.Millisecond},
-		"one busy core of two": {95, 0, 2, 0},
-		"two busy of many":     {190, 0, 32, 24 * time.Millisecond},
+		"most of one core":     {65, 0, 1, 6 * time.Millisecond},
+		"one busy core of one": {90, 0, 1, 24 * time.Millisecond},
+		"one busy core of two": {90, 0, 2, 0},
+		"two busy of many":     {180, 0, 32, 24 * time.Millisecond},
 		"a crowded machine":    {15, 85, 2, 24 * time.Millisecond},
 	} {
 		var p pacer
