@@ -167,3 +167,12 @@ func TestOnlyABusyProxySpacesItsPacketsAndByNoMoreThanItsDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestAProxyWithSpareCoresSpacesItsPacketsLater(t *testing.T) {
+	for ran, paced := range map[time.Duration]bool{15 * ms: false, 19 * ms: true} {
+		p, _ := rounds{ran: ran}.play(100)
+		if p.Clocks.Cores = 4; (p.Pace() > 0) != paced {
+			t.Errorf("the pace is %v, at a load of %d", p.Pace(), p.Load())
+		}
+	}
+}

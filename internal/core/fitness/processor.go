@@ -16,8 +16,9 @@ const (
 	// FullAt is the delay from which a proxy is full. Its load cannot tell that: a proxy with
 	// time to spare spends it on smaller batches, and on a shared processor is then always ready to run.
 	FullAt = 3 * grain
-	// pacedFrom is the load from which packets are spaced out.
-	pacedFrom Load = 60
+	// pacedFrom is the load from which packets are spaced out, fully from pacingRange more. A proxy
+	// with further cores for its sockets begins only there.
+	pacedFrom, pacingRange Load = 60, 20
 )
 
 // Load is the time that a proxy spends running or waiting for a processor, in percent of all time.
@@ -120,7 +121,11 @@ func (p *Processor) Delay() time.Duration { return p.delay }
 // Pace is how far apart the packets of each of its links should be. A packet costs far more than a message in it, and
 // one that comes sooner would only wait.
 func (p *Processor) Pace() time.Duration {
-	part := min(2*float64(max(p.load, pacedFrom)-pacedFrom)/float64(100-pacedFrom), 1)
+	from := pacedFrom
+	if p.Clocks.Cores > usefulCores {
+		from += pacingRange
+	}
+	part := min(float64(max(p.load, from)-from)/float64(pacingRange), 1)
 	return min(time.Duration(part*float64(p.delay)), 2*grain).Truncate(time.Millisecond)
 }
 
