@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -58,4 +59,9 @@ func (s *Shelf) rushesWith(operations int) bool {
 // It takes the origins' word meanwhile. A sale's price book, which is never written, would seem light enough to carry off.
 func (s *Shelf) measuresRush() bool {
 	return s.Counts.Runs < uint64(s.Env.Scale.Of(SwampedFrom/16)) && s.rushesWith(SwampedFrom)
+}
+
+// swampsShelf reports whether an object is one of the hot ones of a swamped shelf.
+func (s *Shelf) swampsShelf(key object.Key) bool {
+	return s.Stats.Swamped && s.Stats.Rate(key, s.Env.Now) >= access.Hot
 }
