@@ -1,7 +1,7 @@
 # The hot holder on real processes
 
 [A rush](rushes.md) had been shown only in the simulator, whose holder made 18,000 writes a second with its thread 73% busy.
-**A real holder made 9,500. After the first changes below it made all 18,000, with its thread 94% busy. The goal of 60% is missed.**
+**A real holder made 9,500. After the first changes below it made all 18,000 among 40 proxies, with its thread 94% busy. Among 400 it still makes only 13,000 to 14,800. The goal of 60% is missed.**
 
 | Real processes, 40 proxies, one run each | Writes a second | Thread, µs a write | Sale's checkouts, p99 |
 |---|---|---|---|
@@ -70,6 +70,16 @@ Together they took the p99 of the first two seconds from 2,635 to 369 ms, and 38
 
 The goal of 350 is missed narrowly. From South America to Osaka and back takes about 320, and at the start the holder has a queue until it has shed its other objects and clients.
 `record-block --scale 0.1` has 235 ms. With processors half as fast, the sale alone made 12,500 writes a second: checkouts were served, and holds piled up.
+
+With ten times the reads, on 200 proxies, all writes were made, at 334 ms.
+
+## On 400 real proxies
+One run of 926dbf7d1 served 500,000 operations a second, but its holder took 60 to 75 µs a write, and fell behind. The simulator does not show that.
+With 200 origins its parcels are smaller, and every cart is cold. It also had 160 to 190 waiters, whose cause we have not traced. Trying them took 15% of the thread, since each run on a block retried all that block's waiters.
+A swamped shelf now goes over a hot object's waiters only every 40 ms, as it always did with a long queue. Each is still tried as soon as its cart comes. Simulated, 64,000 tries became 26,000. It has not been measured on real machines.
+
+One run of 48 proxies on a single machine did not serve the sale for 30 s after its holder was killed. The stand-in shared its processors with 300,000 retrying shoppers.
+We have no logs of it. The three runs on separate machines got over their kills.
 
 ## The next factor of two
 The rest of the profile is flat: running and storing 25%, applying the entry again 16%, forwards 11%, taking 7%, giving 8%, encoding the entry 8%, planning 6%.
