@@ -38,7 +38,11 @@ const mostSwallowed = 20 << 10
 
 var errSwallowed = errors.New("too much has come that is no request")
 
+// Await returns once there is input. It holds the first byte for the next Read.
 func (s *Socket) Await() error {
+	if s.held {
+		return nil
+	}
 	n, err := s.Conn.Read(s.first[:])
 	s.held = n == 1
 	return err
