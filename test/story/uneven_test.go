@@ -32,6 +32,15 @@ func limitTo(s *story.Stage, fullest *sim.Machine, machines []*sim.Machine) (mem
 }
 
 func TestAReplacementTakesAllThatARegionsOnlyProxyHad(t *testing.T) {
+	replaceARegionsOnlyProxy(t, atlas.DefaultSettings().ReplaceAfter+time.Second)
+}
+
+// Bug 891.
+func TestAReplacementMayJoinBeforeItsPredecessorIsMissed(t *testing.T) {
+	replaceARegionsOnlyProxy(t, 0)
+}
+
+func replaceARegionsOnlyProxy(t *testing.T, after time.Duration) {
 	t.Parallel()
 	s := story.Sized(t, 3, 1)
 	for range 3 {
@@ -43,7 +52,7 @@ func TestAReplacementTakesAllThatARegionsOnlyProxyHad(t *testing.T) {
 	old := s.Machine("seoul-1")
 	memory := limitTo(s, old, s.Machines())
 	old.Kill()
-	s.Advance(s.Atlas().Settings.ReplaceAfter + time.Second)
+	s.Advance(after)
 	s.Add("seoul").SetMemory(memory)
 	keepsDead := func(shelf atlas.Shelf) bool { return slices.Contains(shelf.Voters, old.ID()) }
 	if !s.Until(2*time.Minute, func() bool { return !slices.ContainsFunc(s.Atlas().Shelves, keepsDead) }) {
