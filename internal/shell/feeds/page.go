@@ -109,13 +109,13 @@ func (s *Service) askAll(ctx context.Context, read *changefeed.Read, asks []chan
 			}
 		}()
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience+pollEvery) // a handshake with a paused proxy heeds no context
+	waiting, cancel := context.WithTimeout(ctx, patience+pollEvery) // a handshake with a paused proxy heeds no context
 	defer cancel()
 	for left := len(asks); left > 0 && !read.Settled(); left-- {
 		select {
 		case take := <-hear:
 			take()
-		case <-ctx.Done():
+		case <-waiting.Done():
 			return
 		}
 	}
