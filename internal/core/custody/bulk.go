@@ -23,6 +23,7 @@ const (
 type flusher interface {
 	Flush() (index uint64, followers []object.ProxyID)
 	Flushed(index uint64) bool
+	StreamsInVain() bool
 }
 
 // bulk paces the work that goes through shelves' logs and that no client waits for, and clients' large writes. Package flow has the rule.
@@ -72,9 +73,9 @@ func (b *bulk) BulkRoom(to object.ShelfID) int {
 	return room
 }
 
-// HasRoomForLargeWrite reports whether the links to the followers can take one.
+// HasRoomForLargeWrite reports whether the links to the followers can take one. No client waits for a follower that has just died.
 func (b *bulk) HasRoomForLargeWrite() bool {
-	return b.largeWrites.Room(b.env.Now) > 0 || b.largeWrites.Flying() < largeWriteCredit
+	return b.largeWrites.Room(b.env.Now) > 0 || b.largeWrites.Flying() < largeWriteCredit || b.group.StreamsInVain()
 }
 
 // NoteLargeWrite counts one that joins the next entry.

@@ -116,6 +116,11 @@ func (g *Group) Flushed(index uint64) bool {
 	})
 }
 
+// StreamsInVain reports whether Flushed waits for a follower that has probably died. One that is only slow keeps answering.
+func (g *Group) StreamsInVain() bool {
+	return g.lead != nil && slices.ContainsFunc(g.config.Members(), func(id object.ProxyID) bool { return g.missing(id) && g.streamsTo(id) })
+}
+
 // streamsTo reports whether a follower answers, and is sent each entry as it comes.
 func (g *Group) streamsTo(id object.ProxyID) bool {
 	f := g.lead.follower(id)
