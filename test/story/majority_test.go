@@ -118,6 +118,24 @@ func TestAShelfThatWasLostWithTheAtlasKeepsItsTrueVotersWhileMostProxiesAreLeft(
 	})
 }
 
+func TestOfTwoLikeRecoveriesAtOnceOneSucceeds(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 2)
+	dead := atlasVoters(s)[:3]
+	for _, m := range dead {
+		m.Crash()
+	}
+	s.Advance(10 * time.Second)
+	var ended []object.Status
+	for _, m := range running(s)[:2] {
+		m.RecoverAtlas(namesOfMachines(dead), func(v node.CommandResult) { ended = append(ended, v.Status) })
+	}
+	s.Await("both recoveries", func() bool { return len(ended) == 2 })
+	if !slices.Equal(ended, []object.Status{object.Unavailable, object.Succeeded}) {
+		t.Errorf("they end as %v", ended)
+	}
+}
+
 // Both operators name only a few, so the proxies in between answer both. The first result is lost on its way to them.
 func TestTwoRecoveriesAtOnceThatGiveEachOtherUpEndInOneCluster(t *testing.T) {
 	t.Parallel()
