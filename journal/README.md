@@ -76,6 +76,7 @@ These were written after the fact.
 | [draining a backlog](draining-a-backlog.md) | the eight things that multiplied the work after a fault: turns, resends, handshakes, tokens and the lab's own copies |
 | [silence and overload](silence-and-overload.md) | why a stall must not shrink windows; shedding sales from a full proxy |
 | [missed voters](missed-voters.md) | replacing a dead voter in two seconds |
+| [closed ports](closed-ports.md) | crash waves with all objects, and where a real failover's time went |
 | [survivors](survivors.md) | a rule for restarts after a region's loss, and why it was not built |
 | [leaving](leaving.md) | why a planned leave stalled as long as a crash, and a handover to the dead longer |
 | [rolling-deploys](rolling-deploys.md) | why a deploy collapsed 400 proxies; shelves that wait for a new proxy, and deltas of the atlas |

@@ -28,7 +28,7 @@ And a shelf that had lost three voters got a plan which it could not follow. So 
 
 **So the goal, under 0.1% in four seeds of five, is missed:** only two of the five fresh seeds met it, with the final code. We did not trace the others. By their lists of victims, 31 and 35 lost the tree's root
 2 s before or after two proxies near it, which is sooner than a replacement ends, and 32 may have lost three voters at once. In 35 it was the sale's own shelf.
-Waiting for the leader's report may cost up to a second, and the pacing of moves takes a change for a repair only after 3 s. Those are the next two things to try.
+Waiting for the leader's report may cost up to a second, and the pacing of moves takes a change for a repair only after 3 s. Those are the next two things to try. [A later entry](closed-ports.md) has the traces, and today's rule.
 
 ## What cannot be had
 - **A stranded shelf also waits for other dead proxies,** since any may be the only [witness](witnesses.md) of a commit. It serves within 2 s of its last voter's return only if those are back too.
