@@ -49,7 +49,7 @@ type FeedRead struct {
 	FeedStart
 	// WaitMs is how long to wait for a change, if there is none.
 	WaitMs int64 `json:"wait_ms,omitempty"`
-	// MaxBytes is about the most bytes of keys and values in a page. Unless it is set, that is 4 MiB at first, and then what the consumer reads in a second.
+	// MaxBytes is about the most bytes of keys and values in a page. Unless it is set, that is 4 MiB, or what the consumer reads in a second if that is more.
 	MaxBytes       int  `json:"max_bytes,omitempty"`
 	PreviousValues bool `json:"previous_values,omitempty"`
 	// FromLeaders lets only each shelf's holder say that there is no more. A nearer replica may be a moment behind.

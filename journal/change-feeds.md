@@ -79,7 +79,12 @@ So the limit was 4 MiB for each round trip across the world.
 |---|---|
 | The proxy reads ahead | Not built. Each shelf's next question still needs its last answer, and the proxy would have to remember consumers |
 | Always 16 MiB | Four consumers would fill a proxy's room for pages, even while they only poll. And over 10 Mbit/s even 4 MiB never arrives within a keeper's two seconds |
-| **What the consumer read in a second** | Chosen. The cursor carries the last page's size and time, so every client gains, and a slow way or a retry gets less |
+| **What the consumer read in a second** | Chosen. The cursor carries the last page's size and time, so every client gains, and a slow way gets less |
 
 The same run then read 147,000 a second. Its host took a tenth of the processors' time, and the lag was 894 ms at p99. From ten proxies, a consumer read 184,000 to 210,000.
 The price is memory: a page of 16 MiB is two or three times that as JSON.
+
+## Pages for a consumer that rests
+The first rule shrank a page whenever the next request came over a second later, whoever had taken that time. A consumer that rested for 2 s after each page, on five real proxies,
+got 167, 52, 22, 17 and then 15 changes of 10 kB a page, and would never have caught up. Now only the keepers' time takes a page below 4 MiB.
+The price is that a retry, or a consumer on a slow line, gets 4 MiB too. It had to take that much as its first page, and can set `max_bytes`.

@@ -12,11 +12,19 @@ const (
 //
 // A page waits for its farthest keeper, and the next needs its cursor. So a consumer gets one page for each round trip, and
 // only a larger page makes it faster. But a page must also cross the narrowest link on its way before anybody gives up on it.
-// So a consumer that is behind gets what would take pageTime at the speed of its last page. A retry gets less, since it comes later.
+// So a consumer that is behind gets what would take pageTime at the speed of its last page.
+//
+// Only slow keepers take it below usualPageBytes. A consumer may need seconds for a page of any size, as for a warehouse's
+// commit, and smaller pages would only leave it further behind.
 func (p Pace) PageBytes(now object.Millis) int {
 	if p.Bytes <= 0 {
 		return usualPageBytes
 	}
+	return max(p.inPageTime(now), min(p.Bytes, usualPageBytes))
+}
+
+// inPageTime is the size that would take pageTime, if the last page has taken until now.
+func (p Pace) inPageTime(now object.Millis) int {
 	took := max(now-p.Asked, pageTime/2)
 	if !p.Full {
 		took = max(took, pageTime)
@@ -24,8 +32,8 @@ func (p Pace) PageBytes(now object.Millis) int {
 	return int(min(max(int64(min(p.Bytes, MaxPageBytes))*int64(pageTime)/int64(took), leastPageBytes), MaxPageBytes))
 }
 
-// NotePace puts into a page's cursor when it was asked for, and how large it could be.
-func (p *Page) NotePace(asked object.Millis, bytes int) {
+// NotePace puts into a page's cursor when it was asked for, and how large it could be. Its keepers had answered by made.
+func (p *Page) NotePace(asked, made object.Millis, bytes int) {
 	p.Cursor.Pace = Pace{}
 	if !p.More && len(p.Unreached) == 0 {
 		return
@@ -34,5 +42,9 @@ func (p *Page) NotePace(asked object.Millis, bytes int) {
 	for _, records := range p.Records {
 		taken += len(records)
 	}
-	p.Cursor.Pace = Pace{Asked: asked, Bytes: bytes, Full: taken > bytes/2}
+	pace := Pace{Asked: asked, Bytes: bytes, Full: taken > bytes/2}
+	if next := pace.inPageTime(made); min(bytes, next) < usualPageBytes {
+		pace = Pace{Asked: asked, Bytes: next} // the consumer's own time then has no say
+	}
+	p.Cursor.Pace = pace
 }

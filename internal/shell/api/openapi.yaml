@@ -791,7 +791,7 @@ paths:
                 share: {type: integer, minimum: 0}
                 shares: {type: integer, maximum: 1024, description: Deals the keys out to so many consumers.}
                 wait_ms: {type: integer, default: 0, description: How long to wait for a change. Half of the request's timeout is the most.}
-                max_bytes: {type: integer, maximum: 16777216, description: About the most bytes of keys and values. By default 4 MiB at first and then what the consumer reads in a second.}
+                max_bytes: {type: integer, maximum: 16777216, description: About the most bytes of keys and values. By default 4 MiB or else what the consumer reads in a second if that is more.}
                 previous_values: {type: boolean}
                 from_leaders: {type: boolean, description: Lets only each shelf's holder say that there is no more.}
       responses:

@@ -49,7 +49,7 @@ func (s *Service) Page(ctx context.Context, r Request) (*changefeed.Page, error)
 	r.Bytes = cmp.Or(r.Bytes, cmp.Or(r.Cursor, &changefeed.Cursor{}).Pace.PageBytes(asked))
 	page, err := s.page(ctx, r)
 	if err == nil {
-		page.NotePace(asked, r.Bytes)
+		page.NotePace(asked, s.Now(), r.Bytes)
 	}
 	return page, err
 }
