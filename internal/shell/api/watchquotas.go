@@ -93,8 +93,8 @@ func (q watchQuotas) add(s *stream) {
 		q[s.owner] = ownKeys{only: s}
 		return
 	}
-	for _, w := range s.keys {
-		own[w.topic]++
+	for i := range s.keys { // without copying the cursors, which belong to the writer
+		own[s.keys[i].topic]++
 	}
 }
 
@@ -104,10 +104,10 @@ func (q watchQuotas) remove(s *stream) {
 		delete(q, s.owner)
 		return
 	}
-	for _, w := range s.keys {
-		own[w.topic]--
-		if own[w.topic] == 0 {
-			delete(own, w.topic)
+	for i := range s.keys {
+		own[s.keys[i].topic]--
+		if own[s.keys[i].topic] == 0 {
+			delete(own, s.keys[i].topic)
 		}
 	}
 	if len(own) == 0 {
