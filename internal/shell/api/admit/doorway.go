@@ -10,7 +10,7 @@ import (
 const (
 	// PerPoll is the most operations of one priority that may start between two polls, and fewestPerPoll the least.
 	PerPoll       = 64
-	fewestPerPoll = 16
+	fewestPerPoll = 4
 	// A quota is at most halved by one long poll, and grows by a tenth after a short one.
 	deepestCut, fastestGrowth = 0.5, 1.1
 	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
