@@ -83,7 +83,8 @@ func (r *timedReader) close() { close(r.wanted) }
 
 func (r *timedReader) Read(p []byte) (int, error) {
 	r.wanted <- p
-	left := min(time.Until(r.lease.ends), watchSilence)
+	began := time.Now()
+	left := min(r.lease.ends.Sub(began), watchSilence)
 	if left <= 0 {
 		left = realWait
 	}
@@ -92,7 +93,8 @@ func (r *timedReader) Read(p []byte) (int, error) {
 	select {
 	case got = <-r.got:
 	case <-r.alarm.C:
-		silence := time.AfterFunc(watchSilence-left, func() {
+		// The alarm is late if this program has stood still. What has come meanwhile then gets a moment to be read.
+		silence := time.AfterFunc(max(watchSilence-time.Since(began), realWait), func() {
 			if len(r.got) == 0 {
 				r.hangUp()
 			}

@@ -26,3 +26,9 @@ With one URL, a connection that a firewall has forgotten costs 9 s in place of 3
 That takes a path which holds up the head for so long, and it lasts only until the heartbeats behind it have been read, or the first lease has ended.
 
 Tabs that share a stream would have replaced a carrier that waits in line. It now reminds them every 1.5 s. No test has a browser in a full lobby.
+
+## Two chained timers
+On 400 real proxies the lab found two watchers whose client "had not given up on a silent stream". The Go client set its timer for the silence only when the lease's alarm had rung,
+for the rest of the 3 s as planned. In a program that had stood still the alarm was late, and the silence lasted that much longer. The application had been told "stale" at the alarm, so it saw no old state as live.
+
+With the holder slowed by 650 ms, and the generator stopped for 5 s at the sale's end, 50 keys of 300 watchers failed that way. The timer now counts from the start of the read. None failed then, in one run.
