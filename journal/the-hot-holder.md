@@ -69,7 +69,7 @@ Together they took the p99 of the first two seconds from 2,635 to 369 ms, and 38
 | the sale's | | 438 | 1,095 | 354 |
 
 The goal of 350 is missed narrowly. From South America to Osaka and back takes about 320, and at the start the holder has a queue until it has shed its other objects and clients.
-`record-block --scale 0.1` has 235 ms. With processors half as fast, the sale alone made 12,500 writes a second: checkouts were served, and holds piled up.
+`record-block` has 261 ms at full size, against a goal of 250, and 235 with a tenth of the background. Its steady seconds then have 218: the rest is its move to Stockholm. With processors half as fast, the sale alone made 12,500 writes a second: checkouts were served, and holds piled up.
 
 With ten times the reads, on 200 proxies, all writes were made, at 334 ms.
 
