@@ -151,6 +151,7 @@ These were written after the fact.
 | [the-crew](the-crew.md) | serving requests without a goroutine for each |
 | [the-shortcut](the-shortcut.md) | running procedures without the interpreter |
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
+| [fresh-memory](fresh-memory.md) | why another thread fetches the memory that a busy heap grows into |
 | [two-shelves](two-shelves.md) | why a region's objects stay on all its shelves |
 | [costs-and-floors](costs-and-floors.md) | each cost of an operation beside its floor, and what the next factor of two needs |
 | [rushes](rushes.md) | reads that merge by shelf, and a holder whose thread runs no procedures |

@@ -31,3 +31,15 @@ A call has no effect until it ends. So the fast way may give up whenever it like
 
 **What went wrong.** At first a turn of a loop cost two steps here and five in the interpreter. Two stories of fairness failed, since the scheduler then took a flood's calls for cheap.
 The shortcut's steps need not equal the interpreter's, but they must not be far fewer.
+
+## Idioms
+The commonest patterns later became one closure each: `x["name"]`, `key[:6] == "event/"`, `a + b + c` and a few methods. The decoder also stopped copying its input.
+Old and new ran at once on one core, so both times are doubled.
+
+| | µs before | after | Allocations before | after |
+|---|---|---|---|---|
+| hold | 27.7 | 23.4 | 47 | 35 |
+| checkout of held seats | 36.5 | 27.7 | 86 | 53 |
+| checkout outright | 36.8 | 32.0 | 99 | 62 |
+
+Before that change, decoding values into dicts and encoding them again was two fifths of a call. Only values of our own would cut it.
