@@ -47,3 +47,5 @@ A quota of 256 for all did as much, but would also hold when there is no time to
 with the whole gap at 90%, and moved no search's end.
 
 The simulator has neither the small round nor the door's allowance, so it overstates the waits at a saturated proxy.
+
+**On four cores, the links' pace now begins at 80% of one core, and not at 60.** At about 0.6 cores, checkouts' p99 had been 8 ms in some runs and 47 in others, and we suspect the pace. Only the simulator has run with this change: slow proxies answer sooner there.
