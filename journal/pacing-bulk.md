@@ -72,6 +72,9 @@ Renewing that credit every half second, for the sake of a stalled follower, was 
 So the price is that a follower which falls silent holds up further large writes for up to 2 s.
 On unlimited links, the first nine seconds of those puts moved 131 Mbit/s, against 180 at 1261a67a, in one run each. A target of 90 ms for them gained nothing (97).
 
+A follower that is slow but answers costs more than a silent one. With 400 ms added to one of five, 16 writers of 200 kB got 0.5 MB a second, and 35 of 52 puts were refused. 1261a67a got 5.4, with 8 of 198 refused.
+That is one run each of 7 s, on a busy machine. The window cannot tell such a proxy from a full link.
+
 ## `make stress` as a whole
 Its 15 cases ran three at a time on three cores of an overloaded machine, where it wants twelve. That was before the last changes to noise and large writes. Thirteen passed:
 a lost region cost 0.8 to 1.2 s in its six cases, a drain 1.8 s, the lossy drain 1.4 s, and broken pairs 0.7 to 1.1 s.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -158,5 +159,23 @@ func TestLinksThatStallInTwoRegionsHaveAllOthersTriedWithLargePackets(t *testing
 		if own, other := table.peer(id).conn.padded != 0, table.peer(5).conn.padded != 0; !own || other != (id == 2) {
 			t.Errorf("after the link to %d has stalled, it is padded: %v, and a healthy one: %v", id, own, other)
 		}
+	}
+}
+
+// A peer that hears nothing keeps pinging, so the link is still written.
+func TestPongsDoNotPutOffThePingForUnconfirmedFrames(t *testing.T) {
+	table := newTable(nil, 2)
+	l := &Links{base: table.base, table: table, sender: &sender{base: table.base, table: table, output: &tape{}}}
+	c := table.peer(2).conn
+	c.pinged = l.now() + time.Hour // so that none rides along
+	l.Send(2, &replica.Message{})
+	l.Flush()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.pinged = l.now()
+	now := c.pinged + 2*upkeepEvery
+	c.heard, c.spoke, c.wrote, c.used = now, now, now, now
+	if l.tend(c, now); !c.pingDue {
+		t.Error("nothing would show that the frames are lost")
 	}
 }

@@ -78,7 +78,9 @@ func (l *Links) tend(c *conn, now time.Duration) {
 	busy := now-c.used < pingIdleAfter
 	c.retired = silence > retiredAfter && !l.table.wants(c.peer)
 	unanswered := c.unconfirmed.oldestPing()
-	trailing := unanswered == 0 && len(c.unconfirmed.frames) > 0 && now-c.wrote > probeDirectEvery // no ping has followed them
+	// Further messages would have brought a ping. Pongs bring none, and a peer that hears nothing keeps asking for those.
+	lull := now-c.wrote > probeDirectEvery || now-c.pinged > 2*probeDirectEvery
+	trailing := unanswered == 0 && len(c.unconfirmed.frames) > 0 && lull // no ping has followed them
 	switch {
 	case unanswered != 0 && min(now-unanswered, silence) > deadAfter:
 		c.peer.failed = now
