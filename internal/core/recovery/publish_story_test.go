@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -415,4 +416,19 @@ func TestAVoterThatReturnsHoldsAPlanUpUntilItHasToldItsLog(t *testing.T) {
 	late.Restart()
 	l.approve(l.awaitPlan())
 	l.mustEndWith("2")
+}
+
+func TestASuccessorUnderReviewReplacesADeadVoter(t *testing.T) {
+	if knownbug.Fails(t, 701, "keeps its dead voter") {
+		return
+	}
+	l := newLoss(t, 1, 10)
+	l.giveUp(true)
+	plan := l.awaitPlan()
+	dead := l.votersOf(plan)[2]
+	dead.Kill()
+	l.Advance(30 * time.Second)
+	if slices.Contains(l.votersOf(plan), dead) {
+		t.Error("the successor keeps its dead voter")
+	}
 }
