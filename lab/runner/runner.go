@@ -7,6 +7,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -52,6 +53,9 @@ type Config struct {
 	WatcherGenerators int
 	// WaitLimit bounds each wait for machines to appear or the cluster to settle.
 	WaitLimit time.Duration
+	// PlayUnsettled, unless it is 0, is after how long the run goes on with a warning, though the cluster has not
+	// settled. Among hundreds of rented machines, one may be too sick for that ever to happen.
+	PlayUnsettled time.Duration
 	// Rules, if zero, are those that lab/README.md describes.
 	Rules   load.Rules
 	Profile Profile
@@ -226,10 +230,14 @@ func (c *runner) create(ctx context.Context) error {
 }
 
 func (c *runner) settle(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, c.WaitLimit)
+	waiting, cancel := context.WithTimeout(ctx, cmp.Or(c.PlayUnsettled, c.WaitLimit))
 	defer cancel()
-	err := c.fleet.Settle(ctx, func(up int) { c.display.show("%d of %d proxies are up; settling", up, c.fleet.Size()) })
-	if err != nil {
+	err := c.fleet.Settle(waiting, func(up int) { c.display.show("%d of %d proxies are up; settling", up, c.fleet.Size()) })
+	switch {
+	case err == nil:
+	case c.PlayUnsettled > 0 && ctx.Err() == nil:
+		c.warn("the run goes on, though the cluster has not settled: %v", err)
+	default:
 		return fmt.Errorf("the cluster did not settle: %w", err)
 	}
 	return nil

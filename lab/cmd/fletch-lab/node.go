@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,7 @@ type nodeFlags struct {
 	runFlags
 	split.Plan
 	index, releaseFD, watcherGenerators int
+	playUnsettled                       time.Duration
 }
 
 func init() { root.AddCommand(new(nodeFlags).command()) }
@@ -42,6 +44,7 @@ off, restarted with the same command, or lost. See lab/README.md.`,
 	addPlan(command, &f.Plan, &f.index)
 	f.add(command, true)
 	command.Flags().IntVar(&f.watcherGenerators, "watcher-generators", 0, "so many of the --generators play all watchers and no operations, so that neither delays the other")
+	command.Flags().DurationVar(&f.playUnsettled, "play-unsettled", 0, "go on with a warning if the cluster has not settled in this time, as with one sick machine among hundreds")
 	command.Flags().IntVar(&f.releaseFD, "release-fd", 0, "let the other machines go before the check, and close this file once the proxies' are free; series uses it")
 	return command
 }
@@ -83,6 +86,7 @@ func (f *nodeFlags) run(command *cobra.Command, path string) (err error) {
 	config.Machines = agents.Machines
 	config.Generators = agents.Generators
 	config.GeneratorPerRegion = f.Generators == 0
+	config.PlayUnsettled = f.playUnsettled
 	config.WatcherGenerators = f.watcherGenerators
 	if f.releaseFD > 0 {
 		// The verdict is not in yet, so the machines keep their logs.
