@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -278,10 +279,20 @@ func (w *work) warm() error {
 	least := min(8, room/max(len(wanted), 1))
 	scale := min(1, float64(room-least*len(wanted))/(total+1))
 	var all errgroup.Group
+	var warmed atomic.Int32
 	for url, n := range wanted {
-		all.Go(func() error { return w.client.Warm(url, least+int(n*scale)) })
+		all.Go(func() error {
+			err := w.client.Warm(url, least+int(n*scale))
+			if err == nil {
+				warmed.Add(1)
+			}
+			return err
+		})
 	}
-	return all.Wait()
+	if err := all.Wait(); int(warmed.Load()) <= len(wanted)/2 {
+		return err
+	}
+	return nil // the shoppers of a sick proxy connect during the play, and that counts in their waits
 }
 
 // Poll says how far the generator has come.
