@@ -45,8 +45,8 @@ func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
 	if got := c.room(usualProfile, live); live+got >= c.limit {
 		t.Errorf("near the limit there is room for %d bytes", got)
 	}
-	c.limit, c.grown = 1<<30, int64(rushedProfile.ample/4)
-	if c.begin(now); c.room(usualProfile, live) != busyProfile.ample {
+	c.limit, c.grown = 2<<30, int64(rushedProfile.ample/4)
+	if c.begin(now); c.room(usualProfile, rushedProfile.ample/rushedGrowth) != busyProfile.ample {
 		t.Error("a heap that grows fast is rushed")
 	}
 }
