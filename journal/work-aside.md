@@ -29,6 +29,9 @@ On a quiet machine, one run each. The limit is +100 ms at p99, and each figure i
 
 The last two had also failed before the first release. The first four changes were only measured together. The fifth alone took shoppers' calls under `crowd-args` from 506 to 59 ms at p99, on a busy machine.
 
+Fourteen more cases were withstood on the quiet machine, and the rest ran on five cores of a busy one. There `spin-everywhere` added 113 ms in one run and 65 in another, against 55 for the first release.
+`sale-rejected` failed in two runs of two, in both of which syncs on the shared disk took over 100 ms. Both had been withstood on the quiet machine at 4e26e8ba.
+
 ## A crowd's arrival
 `fletch-lab crowd`, on the quiet machine. All 16,000 were in after 6.3 to 7.2 s, and an idle connection took 15 to 21 KiB.
 
@@ -45,9 +48,10 @@ The last two had also failed before the first release. The first four changes we
 We had counted the rounds twice, to allow for their sockets. With the crowd's 2,400 reads a second they take 30 to 45% of a core, and twice that passes the 60% from which packets are spaced out.
 The sockets have other processors at such times, so the rounds now count once.
 
-That last change has not been measured on a quiet machine. On a busy one, no packet was spaced out any more.
+With that, and some unrelated commits, one quiet run had all 16,000 in after 6.8 s. **Checkouts' p99 was 15 ms meanwhile,** with 36 at most, and 22 without a crowd. So none of the other trials was kept.
 
 **A neighbour's death** stalled calls for 614 and 644 ms, which `--failover` now reports apart. Checkouts that were due after that had a p99 of 42 and 40 ms, against 24 and 20 without a crowd.
+In one later run, with the last change and a faster failover, the stall was over after 277 ms, where 250 is the least that it can show. Checkouts' p99 was 146 ms in all, and 22 after the stall.
 
 ## Options that lost
 - **Charging a slow parse to the throttle at once,** as a stranger's work is. Every health check and new token would wait up to 100 ms behind it. Not built.
