@@ -29,8 +29,8 @@ On a quiet machine, one run each. The limit is +100 ms at p99, and each figure i
 
 The last two had also failed before the first release. The first four changes were only measured together. The fifth alone took shoppers' calls under `crowd-args` from 506 to 59 ms at p99, on a busy machine.
 
-Fourteen more cases were withstood on the quiet machine, and the rest ran on five cores of a busy one. There `spin-everywhere` added 113 ms in one run and 65 in another, against 55 for the first release.
-`sale-rejected` failed in two runs of two, in both of which syncs on the shared disk took over 100 ms. Both had been withstood on the quiet machine at 4e26e8ba.
+Fourteen more cases were withstood on the quiet machine, and the rest ran on five cores of a busy one. There `spin-everywhere` mostly fails: [bug 780](bug-780-endless-calls-on-shared-cores.md).
+`sale-rejected` failed in two runs, in both of which syncs on the shared disk took over 100 ms. In three more, checkouts' p99 under attack was 30 to 45 ms. `crowd-small-args` added 56, 109 and 109 ms there.
 
 ## A crowd's arrival
 `fletch-lab crowd`, on the quiet machine. All 16,000 were in after 6.3 to 7.2 s, and an idle connection took 15 to 21 KiB.
