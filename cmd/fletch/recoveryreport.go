@@ -164,7 +164,7 @@ What could not be proved:
 		}
 	}
 	if r.Incomplete {
-		fmt.Fprintln(w, "- This report may be INCOMPLETE, since the atlas was recovered meanwhile, and may have forgotten a plan that it had published. "+
+		fmt.Fprintln(w, "- This report may be INCOMPLETE, since an earlier plan may have been published, and its shelf was recovered in its turn. "+
 			"What that revived, and has moved or been deleted since, is in no list. See the lines that say \"recovered\" in the proxies' logs.")
 	}
 	if r.AwaitsApproval {
