@@ -45,6 +45,16 @@ That wait still counts in the shopper's. But it brings a copy only if the proxy 
 | full, `brownout`: the sale's p99 for checkouts; for reads; longest wait; answers of 429 | 1.5 to 1.8 s; 1.9 to 5.5 s; 2.7 to 8.9 s; 2,803 to 19,768 | 1.24 s; 1.27 s; 2.4 s; 34 |
 | full, `overlapping`: longest wait | 23 s | 15 s, of which the sale's shelf was out for 5 |
 | pinned, six cores: served of a cold start at 22,000 a second | 12,500 | all, with a checkout p99 of 316 ms |
+| shared, four cores, a sale of 1,500: answered; checkout p99 | 76% | all; 1.5 and 1.3 s in two runs (noisy) |
+
+The first three rows are from before the ration and the last change to turns. Two more runs of that code missed their goals:
+
+- In 28 s of `rough-day` around its last fault, the backlog drained at up to 46,000 a second, where 17,000 are usual. The sale's checkouts had a p99 of 16 s, and 1.8% of all operations were asked back too late. Turns now reach no further than the refusals have lasted.
+- On the pinned bed, 30,000 a second were served in full. Of 45,000, only 4,000 to 16,000 were. With the ration, a smaller bed that takes 18,000 served 7,000 to 12,000 of 30,000 (noisy).
+
+**A host that withholds time still brings a collapse.** The only full-size runs of the final code met one, on which a build took twice as long, and each run's processors waited 180 to 810 s in all.
+`brownout` then had a p99 of 0.9 s before its first fault, and left 21% of the faults' phase unanswered. The cold start on the pinned bed answered 37%, and the shared bed 16 to 36%. The part of `rough-day` answered 99.9%, with a p99 of 28 s.
+Only a surge on two cores ran beside the old code there: 916 answers a second against 270, both of 21,000. The final code has no quiet run at full size.
 
 ## What each change gained
 We measured only some apart.
@@ -53,6 +63,7 @@ We measured only some apart.
 |---|---|---|---|
 | turns, patience, resends and tokens together | shared, six cores, one pause (noisy) | checkout p99 2.4 s, 9,846 retries | 1.7 s, 4,960 |
 | a window that opens at the news of a leader, and not at its first answer | simulated `brownout`, 15 proxies, three seeds | checkout p99 1.6, 2.3 and 2.3 s | 1.6, 1.9 and 2.2 s |
+| the ration of handshakes, with the lot and the bound on turns | shared, four cores (noisy, and less so in the second) | 85% answered | all |
 | all of the first six rows | simulated, the opening of a sale that fills its holder | longest read 9.5 s | 2.3 s |
 
 The code before all changes had 1.6, 1.6 and 2.8 s in those three seeds. There the length of each failover decides nearly all, since the simulator has no connections and no shared cores.
@@ -65,9 +76,11 @@ The code before all changes had 1.6, 1.6 and 2.8 s in those three seeds. There t
 - **Pacing handshakes by the proxy's delay.** It worked, but a dial took 2 to 5 s, and a proxy that merely rests between rounds has such a delay too.
 - **Keeping a window shut until a new leader has answered.** That leader works off a whole window before its first answers have committed, and then idles.
 - **Turns at the whole pace at the door.** Those who returned filled the proxy by themselves, so all who came for the first time were too many, and a backlog drained by only 1,000 a second (noisy).
+- **A larger least quota at the door,** 16 for 4. On a slow simulated proxy, checkouts took 483 ms against 394. Four times as many refusals in a poll gained in one noisy pair, and not in two others.
 - **That `rough-day` had become slower by overload.** Since [bug 395](bug-395-a-witness-that-joined-after-the-copies.md), nothing is elected for 5 s after all proxies have restarted. So killing them for 3 s is an outage of 10 s.
 
 ## What is left
+- **Goodput can still collapse, far past the capacity of the processors.** Copies, their handshakes and refusals then take nearly all the time. Nothing bounds their sum, and on shared cores the holder gets no more than any proxy that only refuses.
 - **A backlog is not served in order of age.** One who returns takes her chance beside those who have just come, so the longest wait is the outage and the whole drain. A line would have to remember whom it has refused.
 - **A refusal costs about a third of an operation,** mostly in system calls and TLS, and more if its token is new. That bounds what a fleet can serve past its capacity.
 - **Turns are fixed when they are given.** After a surge the last reads come back at half the pace of the surge, to idle proxies.
