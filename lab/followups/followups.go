@@ -21,6 +21,9 @@ import (
 // clockSlack is how far the clocks of two shelves may differ before a call counts as early.
 const clockSlack = 500 * time.Millisecond
 
+// oldestNow is how long before a call was sent its time may be, as docs/guarantees.md says.
+const oldestNow = 2 * time.Second
+
 // longestWait bounds how long a call's maker is taken to have waited before it ran, since its outcome
 // may have been learned minutes later. A call that is asked about too soon is only asked about again.
 const longestWait = 30 * time.Second
@@ -34,9 +37,10 @@ type Ledger struct {
 // Enter takes the record of an operation that will get no more answers, and notes the calls that it
 // has scheduled. If it is such a call itself, Enter dates it, and adds what its answer leaves out.
 //
-// A call cannot take effect before its maker was sent and its delay has passed. With that as its
-// Sent, the checker holds it to its time by the generator's own clock.
-func (l *Ledger) Enter(op *workload.Op, r *history.Record) {
+// A call cannot take effect before its delay has passed, which runs from the time that its maker was told. That may be
+// a little before the maker was sent. With the delay's end as its Sent, the checker holds a call to its time by the
+// generator's own clock. Origin is the wall time at which that clock showed 0.
+func (l *Ledger) Enter(op *workload.Op, r *history.Record, origin object.Millis) {
 	op.Earliest = cmp.Or(op.Earliest, r.Sent) // a write that is sent again has a record for each time
 	if op.Kind == workload.FollowUp {
 		r.Sent = op.Earliest
@@ -49,7 +53,9 @@ func (l *Ledger) Enter(op *workload.Op, r *history.Record) {
 			continue
 		}
 		delay := time.Duration(f.Due()-r.Outcome.Context.Now) * time.Millisecond
-		call := op.Scheduled(f, op.Earliest+max(delay-clockSlack, 0), op.Earliest+min(r.Answered-op.Earliest, longestWait)+delay)
+		toldAt := time.Duration(int64(r.Outcome.Context.Now)-int64(origin)) * time.Millisecond
+		lag := min(max(op.Earliest-toldAt, 0), oldestNow-clockSlack)
+		call := op.Scheduled(f, op.Earliest+max(delay-lag-clockSlack, 0), op.Earliest+min(r.Answered-op.Earliest, longestWait)+delay)
 		l.mu.Lock()
 		l.calls = append(l.calls, call)
 		l.mu.Unlock()

@@ -54,27 +54,31 @@ func TestACallThatRanTwiceEarlyOrNeverFailsTheRun(t *testing.T) {
 		runs   []time.Duration // by the cluster's clock
 		seenAt time.Duration   // by the generator's
 		want   history.Kind
+		lag    time.Duration // of the time that the hold is told
 	}{
-		"once":                     {[]time.Duration{due + 30*time.Millisecond}, due + time.Second, ""},
-		"never":                    {nil, due + time.Second, NeverRan},
-		"twice":                    {[]time.Duration{due, due}, due + time.Second, history.Phantom},
-		"early":                    {[]time.Duration{due - time.Millisecond}, due + time.Second, Early},
-		"by a clock that is ahead": {[]time.Duration{due}, due - time.Second, history.Cycle},
+		"once":                     {[]time.Duration{due + 30*time.Millisecond}, due + time.Second, "", 0},
+		"never":                    {nil, due + time.Second, NeverRan, 0},
+		"twice":                    {[]time.Duration{due, due}, due + time.Second, history.Phantom, 0},
+		"early":                    {[]time.Duration{due - time.Millisecond}, due + time.Second, Early, 0},
+		"by a clock that is ahead": {[]time.Duration{due}, due - time.Second, history.Cycle, 0},
+		"on time, after a hold that was told an old time": {[]time.Duration{due - 970*time.Millisecond}, due - 900*time.Millisecond, "", time.Second},
+		"by a clock that is ahead, after such a hold":     {[]time.Duration{due - time.Second}, due - 2*time.Second, history.Cycle, time.Second},
+		"after a hold that was told too old a time":       {[]time.Duration{due - 2200*time.Millisecond}, due - 2100*time.Millisecond, history.Cycle, 2200 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, ledger := &shop{module: module}, new(Ledger)
 			hold := &workload.Op{Kind: workload.AbandonHold, Operation: object.Operation{
 				ID: object.NewOpID(1, 2, 3), Keys: []object.Key{"block"}, Writes: 1, Call: &object.Call{Module: "shop", Function: "hold"},
 			}}
-			held := history.Record{Op: hold.Operation, Sent: start, Answered: start, Outcome: s.run(hold, start)}
-			ledger.Enter(hold, &held)
+			held := history.Record{Op: hold.Operation, Sent: start, Answered: start, Outcome: s.run(hold, start-c.lag)}
+			ledger.Enter(hold, &held, 0)
 
 			expire := ledger.Take()[0]
 			expired := history.Begin(&expire.Operation, due+time.Minute)
 			for _, at := range c.runs {
 				expired.Outcome, expired.Answered = s.run(expire, at), expired.Sent
 			}
-			ledger.Enter(expire, &expired)
+			ledger.Enter(expire, &expired, 0)
 
 			read := history.BeginRead("block", c.seenAt)
 			read.Outcome, read.Answered = object.Outcome{Got: []object.Value{s.value}}, c.seenAt

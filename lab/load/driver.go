@@ -277,7 +277,7 @@ func (d *Driver) land(op *workload.Op, record *history.Record) {
 	if d.config.History == nil {
 		return
 	}
-	d.scheduled.Enter(op, record)
+	d.scheduled.Enter(op, record, object.Millis(d.origin.UnixMilli()))
 	for r := range Kept(op, record) {
 		d.config.History.Write(r)
 	}

@@ -184,7 +184,7 @@ func (s *shoppers) land(op *workload.Op, record *history.Record) {
 	if status := record.Outcome.Status; !op.IsRead() && !status.Ran() && !status.Refused() {
 		s.unknown = append(s.unknown, op)
 	}
-	s.scheduled.Enter(op, record)
+	s.scheduled.Enter(op, record, wall(0))
 	for r := range load.Kept(op, record) {
 		s.records.add(*r)
 	}
