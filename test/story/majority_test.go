@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -139,7 +141,20 @@ func TestOfTwoLikeRecoveriesAtOnceOneSucceeds(t *testing.T) {
 // Both operators name only a few, so the proxies in between answer both. The first result is lost on its way to them.
 func TestTwoRecoveriesAtOnceThatGiveEachOtherUpEndInOneCluster(t *testing.T) {
 	t.Parallel()
-	s := story.Sized(t, 5, 2)
+	recoverAsRivals(t, story.Sized(t, 5, 2))
+}
+
+func TestTheRivalThatLosesLeavesNoLearnerBehind(t *testing.T) {
+	t.Parallel()
+	if knownbug.MayFail(t, 860, `has the members .*, and is planned as`) {
+		return
+	}
+	for seed := range uint64(20) {
+		recoverAsRivals(t, story.Seeded(t, seed, format.Newest, 5, 2))
+	}
+}
+
+func recoverAsRivals(t *testing.T, s *story.Stage) {
 	voters := atlasVoters(s)
 	for _, m := range voters[:3] {
 		m.Crash()

@@ -287,8 +287,13 @@ func Sized(t *testing.T, regions, proxies int) *Stage {
 
 // SizedAt is Sized for a cluster that stays at some cluster version.
 func SizedAt(t *testing.T, version format.Version, regions, proxies int) *Stage {
+	return Seeded(t, *seed, version, regions, proxies)
+}
+
+// Seeded is SizedAt for a bug that shows only with some of the simulator's small delays.
+func Seeded(t *testing.T, seed uint64, version format.Version, regions, proxies int) *Stage {
 	build := format.Range{Oldest: format.Oldest, Newest: version}
-	c, err := sim.Start(sim.Options{Seed: *seed, Regions: regions, Proxies: proxies, Settings: atlas.DefaultSettings(), Build: build})
+	c, err := sim.Start(sim.Options{Seed: seed, Regions: regions, Proxies: proxies, Settings: atlas.DefaultSettings(), Build: build})
 	if err != nil {
 		t.Fatal(err)
 	}
