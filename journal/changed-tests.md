@@ -468,3 +468,17 @@ A rejection on its cart's shelf takes its place at its read. Seed 61 with `--buy
 | The three clients' tests of slow links, and their scripted proxies | Shared scenarios move real bytes and count copies. A question about progress is no attempt |
 | `TestThePageIsUpToDate` and the other tests of the figures | They leave out only what is no longer made or kept in the repository |
 | Breakages whose source text has moved | They follow their code. That each is still caught was not tried |
+
+## From 4e26e8ba on
+Each change was read by somebody who had not made it. All others were as strict. **These no longer demand:**
+
+| Test | No longer demands |
+|---|---|
+| `TestShortAudit`, now on the newer checker | Deploys amid its faults, and that a doctored copy of its own record fails. The grace of a timeout is 0.75 s again |
+| The lab's earliest time for a follow-up | That `ctx.now` lags by at most 0.5 s. It allows the promised 2 s ([why](first-runs-of-the-target.md#where-the-lab-was-wrong)) |
+| `TestAFullProxySellsFirstAndRefusesBrowsing` | That reads wait twice as long as checkouts at the median. They must at p99, and checkouts' median has a limit of its own |
+| `TestABuyerIsAskedBackBeforeOthersAndBeforeSheGivesUp` | That buyers are asked back faster than others. Their own rate must be higher than it was |
+| `TestABacklogIsAskedBackAsFastAsRequestsAreLetIn` | At most half the pace. The rule has changed |
+| `TestWorkTakesTime` | Its ratios with cores that are 8 times slower. They are now 10 times |
+| The lab's shoppers | A copy for an attempt that waits in the generator's own line. The wait counts, but a backlog gets less load, so compare programs only under one lab |
+| The first audit, which is gone | Porcupine as a second checker, and rushes amid a split, a drain or wrong clocks |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -40,4 +41,23 @@ func TestWithoutALeaderOnlyHubsAskEverybody(t *testing.T) {
 	}
 	s.In("tokyo")[0].Kill() // its hub
 	allStayReady(5)
+}
+
+// Every answer comes too late to count, as on small machines that all dial each other at once.
+func TestProxiesThatCannotCatchUpAskEverybodyLessAndLess(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, 862, `each proxy still pings each other`) {
+		return
+	}
+	const proxies, seconds = 40, 10
+	s := story.Sized(t, 5, proxies/5)
+	for _, m := range s.Machines() {
+		m.SetSendDelay(1500 * time.Millisecond)
+	}
+	s.Advance(20 * time.Second)
+	pings := story.Watch(s, story.All[*wire.Ping])
+	s.Advance(seconds * time.Second)
+	if each := len(pings.Seen) / (proxies * proxies); each > seconds/4 {
+		t.Errorf("each proxy still pings each other %d times in %d s", each, seconds)
+	}
 }
