@@ -482,3 +482,6 @@ Each change was read by somebody who had not made it. All others were as strict.
 | `TestWorkTakesTime` | Its ratios with cores that are 8 times slower. They are now 10 times |
 | The lab's shoppers | A copy for an attempt that waits in the generator's own line. The wait counts, but a backlog gets less load, so compare programs only under one lab |
 | The first audit, which is gone | Porcupine as a second checker, and rushes amid a split, a drain or wrong clocks |
+
+Nobody else has read one more. The Python client's test of a fork in C now uses `os.fork`, and hides that from the client. The bare fork hung its child in 2 runs of 712, and `os.fork` in none of 732.
+It hung inside `getaddrinfo`, probably on the interpreter's own lock, which the mock proxy's thread was awaiting at the fork. A pause before the fork made it worse.

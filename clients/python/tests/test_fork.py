@@ -1,11 +1,10 @@
-import ctypes
 import json
 import os
 import signal
 import threading
 from urllib.parse import parse_qs, urlsplit
 
-from fletch import new_id
+from fletch import _process, new_id
 
 from .scripted import Case, answer, stored, stream
 
@@ -14,6 +13,14 @@ def echo(request):
     """Answers with the port that it was asked from."""
     key = parse_qs(urlsplit(request.path).query)["key"][0]
     answer(200, {"key": key, "version": 1, "value": request.client_address[1]})(request)
+
+
+def unannounced_fork():
+    """The client does not hear of this, as when a server in C forks. A bare fork would hang the interpreter whenever a thread awaited its lock."""
+    forks = _process._forks
+    pid = os.fork()
+    _process._forks = forks
+    return pid
 
 
 def in_child(work, fork=os.fork):
@@ -43,7 +50,7 @@ class Fork(Case):
             with client:
                 return client.get("k").value
 
-        for fork in os.fork, ctypes.PyDLL(None).fork:  # the second is as a server in C forks, without telling Python
+        for fork in os.fork, unannounced_fork:
             got = in_child(use_and_close, fork)
             self.assertIsInstance(got, int)
             self.assertNotEqual(got, port)
