@@ -199,7 +199,7 @@ func (c *runner) start(ctx context.Context) error {
 	if err := c.settle(ctx); err != nil {
 		return err
 	}
-	if err := c.fleet.Await(ctx, c.fleet.Serving()...); err != nil {
+	if err := c.awaitReady(ctx); err != nil {
 		return err
 	}
 	for name, source := range c.Layout.Modules() {
@@ -241,6 +241,19 @@ func (c *runner) settle(ctx context.Context) error {
 		return fmt.Errorf("the cluster did not settle: %w", err)
 	}
 	return nil
+}
+
+// awaitReady waits for each proxy to have been ready once. With PlayUnsettled, it does without a twentieth of them,
+// or one, from that long after it began.
+func (c *runner) awaitReady(ctx context.Context) error {
+	if c.PlayUnsettled == 0 {
+		return c.fleet.Await(ctx, c.fleet.Serving()...)
+	}
+	late, err := c.fleet.AwaitMost(ctx, c.PlayUnsettled, max(c.fleet.Size()/20, 1))
+	if err == nil && len(late) > 0 {
+		c.warn("the run goes on, though these proxies were never ready: %s", strings.Join(late, ", "))
+	}
+	return err
 }
 
 func (c *runner) describeMachines(ctx context.Context) {
