@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "f4eca967c4eb752d"
+const goldenDigest = "488c4db8298407d5"

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -92,7 +93,7 @@ func TestABackloggedProxyDivertsOnlyWhileANeighbourHasRoom(t *testing.T) {
 	}
 	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true})
 	expect(false, "with no backlog")
-	c.queueFor(staleAfter, true)
+	c.queueFor(fitness.NewsLasts, true)
 	expect(false, "with only old news of its neighbour")
 	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true, Full: true})
 	expect(false, "with a full neighbour")

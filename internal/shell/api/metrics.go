@@ -151,6 +151,7 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("fletch_fragile_replicas", len(stats.Fragile), "Raft groups that would lose their majority if this proxy restarted.")
 	gauge("fletch_fitness", int(stats.Fitness), "0 fit to lead; 1 on probation, so its shelves do not return yet; 2 unfit, so it hands them over.")
 	gauge("fletch_load_percent", int(stats.Load), "The share of its time that the proxy lately spent running or waiting for a processor.")
+	gauge("fletch_stolen_percent", int(stats.Stolen), "The share that the machine's host lately took, of the processor time that the machine wanted.")
 	gauge("fletch_full", oneIf(stats.Full), "1 while its load makes messages wait 30 ms or more, or requests stand in its queue. It is then handed no shelf.")
 	for _, symptom := range fitness.Symptoms {
 		desc := prometheus.NewDesc("fletch_unfit", "1 for the reason why the proxy is unfit or on probation.", nil, prometheus.Labels{"reason": string(symptom)})

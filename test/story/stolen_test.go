@@ -1,0 +1,63 @@
+package story_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+func steal(busy, stolen float64, machines ...*sim.Machine) {
+	for _, m := range machines {
+		m.SetStolen(busy, stolen)
+	}
+}
+
+func TestAProxyThatItsHostStarvesGivesUpItsShelfUntilTheHostIsBetter(t *testing.T) {
+	const name = "osaka-1" // a hub hears from no neighbour unless it asks
+	story.Run(t, func(s *story.Stage) {
+		key, home := s.Create(name), s.Machine(name)
+		steal(0.55, 0.08, s.Machines()...)
+		steal(0.55, 0.37, home)
+		s.Advance(6 * time.Second)
+		if holder := s.Holder(key); holder == home || holder.Region != home.Region || home.Core().Stats().Symptom != fitness.Starved {
+			t.Fatalf("%v has the shelf of %v", holder, home)
+		}
+		before := handovers(s)
+		steal(0.35, 0.25, home)
+		s.Advance(40 * time.Second)
+		if handovers(s) != before || home.Diverts() {
+			t.Fatalf("with less to do on the same host, there were %d handovers, and diverts is %t", handovers(s)-before, home.Diverts())
+		}
+		s.MustPut(name, key, "1")
+		steal(0.55, 0.08, home)
+		s.Await("the shelf's return", func() bool { return s.Holder(key) == home })
+	})
+}
+
+func TestNothingMovesWhenEveryHostSteals(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		before := handovers(s)
+		steal(0.6, 0.35, s.Machines()...)
+		s.Advance(10 * time.Second)
+		if stats := s.Machine("osaka-2").Core().Stats(); handovers(s) != before || stats.Fitness != fitness.Fit || stats.Stolen != 36 {
+			t.Errorf("there were %d handovers; a proxy that loses %d%% has fitness %d", handovers(s)-before, stats.Stolen, stats.Fitness)
+		}
+	})
+}
+
+func TestAShelfDoesNotGoToAPartnerThatIsAboutToBeStarvedToo(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, home := s.Create("osaka-2"), s.Machine("osaka-2")
+		partner := s.MachineOf(s.Atlas().Shelf(s.Shelf("osaka-2")).Voters[1])
+		steal(0.55, 0.4, home)
+		s.Advance(time.Second)
+		steal(0.55, 0.4, partner)
+		s.Advance(7 * time.Second)
+		if holder := s.Holder(key); holder == home || holder == partner {
+			t.Errorf("%v has it", holder)
+		}
+	})
+}
