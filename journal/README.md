@@ -21,6 +21,7 @@ Testers and the fixing found those from 100 on. [early-bugs](early-bugs.md) has 
 | [a-real-shop](a-real-shop.md) | expiry, the time and shoppers' tokens in the benchmark, and what they cost 1261a67a |
 | [full-scale](full-scale.md) | 400 and 1,000 proxies, and what limits the slowest 1% of checkouts |
 | [first-runs-of-the-target](first-runs-of-the-target.md) | `record-sale` on 400 real proxies, and 1,000 machines of one core |
+| [final-runs-of-the-target](final-runs-of-the-target.md) | the same on the final code, with bad days and a long run |
 
 ## The foundations
 These were written after the fact.

@@ -26,6 +26,10 @@ type measure func(*report.Phase) report.Figure
 func checkoutP99(p *report.Phase) report.Figure { return p.CheckoutP99Ms }
 func checkoutMax(p *report.Phase) report.Figure { return p.CheckoutMaxMs }
 
+func traffic(p *report.Phase) report.Figure { return p.WANBytesPerOp }
+func memory(p *report.Phase) report.Figure  { return p.ProxyRSSMB.Median }
+func disk(p *report.Phase) report.Figure    { return p.ProxyDiskMB.Median }
+
 func p99Of(class string) measure {
 	return func(p *report.Phase) report.Figure { return classOf(p, class).P99Ms }
 }
@@ -182,6 +186,12 @@ var goals = []goal{
 		figure: in(last, func(p *report.Phase) report.Figure { return p.CPUUsPerOp })},
 }
 
+// level is the growth that a long run may end with.
+const level = 1.2
+
+// minute is the number of its phase in ten-minutes, which begins with a ramp.
+func minute(n int) int { return n + 1 }
+
 // furtherGoals are those that the series for bad days does not judge. They go by the names of runs, since several play the same workload.
 var furtherGoals = []goal{
 	{workload: "record-sale", text: "checkout p99 in a phase without faults, ms", figure: highestWhere(false, checkoutP99), limit: 1000},
@@ -190,6 +200,13 @@ var furtherGoals = []goal{
 	{workload: "record-sale", text: "operations never answered", figure: unanswered},
 	{workload: "brownout", text: "`sale_checkout` p99 amid the faults, ms", figure: highestWhere(true, p99Of("sale_checkout")), limit: 1500},
 	{workload: "brownout", text: longest, figure: highest(checkoutMax), limit: 3000},
+	{workload: "crash-waves", text: "checkout p99 of the worst phase, ms", figure: highest(checkoutP99), limit: 3000},
+	{workload: "crash-waves", text: longest, figure: highest(checkoutMax), limit: 10_000},
+	{workload: "ten-minutes", text: "checkout p99: tenth minute ÷ first", figure: ratio(last, minute(1), checkoutP99), limit: level},
+	{workload: "ten-minutes", text: "traffic: tenth minute ÷ first", figure: ratio(last, minute(1), traffic), limit: level},
+	// Receipts pile up for five minutes.
+	{workload: "ten-minutes", text: "memory: tenth minute ÷ sixth", figure: ratio(last, minute(6), memory), limit: level},
+	{workload: "ten-minutes", text: "disk: tenth minute ÷ sixth", figure: ratio(last, minute(6), disk), limit: level},
 	{workload: "peak", text: "checkout p99, ms", figure: in(last, checkoutP99), limit: 220},
 	{workload: "peak", text: "`regional_checkout` p50, floors", figure: in(last, p50FloorsOf("regional_checkout")), limit: 1.5},
 	{workload: "peak", text: "`regional_checkout` p99, floors", figure: in(last, p99FloorsOf("regional_checkout")), limit: 2.5},
