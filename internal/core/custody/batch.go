@@ -12,7 +12,7 @@ import (
 type batch struct {
 	changes shelf.Entry
 	writes  map[object.Key]rewrite // that a later value may still replace
-	keys    []object.Key           // that it has touched
+	touched []*history
 	then    []func()
 	urgent  bool
 	latest  time.Duration // when to propose it even if it is not urgent
@@ -61,7 +61,7 @@ func (s *spares) take() *batch {
 	b := (*s)[last]
 	*s = (*s)[:last]
 	clear(b.writes)
-	*b = batch{changes: emptied(b.changes), writes: b.writes, keys: emptied(b.keys), then: emptied(b.then)}
+	*b = batch{changes: emptied(b.changes), writes: b.writes, touched: emptied(b.touched), then: emptied(b.then)}
 	return b
 }
 

@@ -62,7 +62,6 @@ type courier struct {
 	nextBytes int             // of all messages offered for it, even those that found no room
 	open      []*courierBatch // of proposed entries, oldest first, until their messages have left
 
-	depSets depSets
 	// exposed is the last entry that a courier may have committed.
 	exposed uint64
 	// backoffUntil has the time until which no courier is used toward a region.
@@ -86,6 +85,13 @@ type courierBatch struct {
 	handed     bool
 }
 
+// reveal notes that a message tells of an object. In a sale, nearly all are in one set.
+func (b *courierBatch) reveal(h *history) {
+	if set := h.depSet(); len(b.depSets) == 0 || set != b.depSets[len(b.depSets)-1] {
+		b.depSets = append(b.depSets, set)
+	}
+}
+
 // deferredMessage is a message that waits for the next entry.
 type deferredMessage struct {
 	to object.ProxyID
@@ -95,23 +101,21 @@ type deferredMessage struct {
 }
 
 func newCourier(e *env.Env, group followers, p *pipeline) courier {
-	return courier{env: e, group: group, pipeline: p, depSets: depSets{}, backoffUntil: map[atlas.RegionID]time.Duration{}}
+	return courier{env: e, group: group, pipeline: p, backoffUntil: map[atlas.RegionID]time.Duration{}}
 }
 
 // Union records that the next entry has an operation on some objects. It touches them all.
 func (c *courier) Union(keys []object.Key) {
+	touched := make([]*history, 0, object.MaxKeys)
 	for _, key := range keys {
-		c.pipeline.Touch(key)
+		touched = append(touched, c.pipeline.touch(key))
 	}
-	c.depSets.union(keys)
+	union(touched...)
 }
-
-// inDepSet reports whether an uncommitted operation or a courier's message involves an object.
-func (c *courier) inDepSet(key object.Key) bool { return c.depSets[key] != nil }
 
 // Exposed reports whether others may know of commits to an object that Committed lacks.
 func (c *courier) Exposed(key object.Key) bool {
-	return !c.pipeline.hasCommitted(c.exposed) && !c.pipeline.hasCommitted(c.depSets.exposed(key))
+	return !c.pipeline.hasCommitted(c.exposed) && !c.pipeline.hasCommitted(c.pipeline.dirty[key].exposed())
 }
 
 // AwaitExposed calls then once Committed has all that others may know of now, which may be at once.
@@ -132,7 +136,7 @@ func (c *courier) SendViaCourier(to object.ProxyID, about object.Key, size int, 
 		return false
 	}
 	b.others = append(b.others, deferredMessage{to: to, write: write})
-	b.depSets = append(b.depSets, c.depSets.find(about))
+	b.reveal(c.pipeline.touch(about))
 	return true
 }
 
@@ -140,7 +144,7 @@ func (c *courier) SendViaCourier(to object.ProxyID, about object.Key, size int, 
 func (c *courier) addParcel(b *courierBatch, objects []*object.Object, m deferredMessage) {
 	b.parcels = append(b.parcels, m)
 	for _, o := range objects {
-		b.depSets = append(b.depSets, c.depSets.find(o.Key))
+		b.reveal(c.pipeline.touch(o.Key))
 	}
 }
 

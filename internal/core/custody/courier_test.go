@@ -40,8 +40,8 @@ func TestACourierGetsItsBatchOnlyOnceItCompletesTheQuorum(t *testing.T) {
 	}
 	r.raft.acknowledged = true
 	r.commitOne()
-	if len(r.sent) > 0 || !caughtUp || r.Exposed(keyA) || len(r.depSets) > 0 {
-		t.Errorf("after the commit: sent %v, caught up %v, sets %v", r.sent, caughtUp, r.depSets)
+	if len(r.sent) > 0 || !caughtUp || r.Exposed(keyA) || len(r.dirty) > 0 {
+		t.Errorf("after the commit: sent %v, caught up %v, sets %v", r.sent, caughtUp, r.dirty)
 	}
 }
 
@@ -98,12 +98,15 @@ func TestNoMessageOvertakesOneThatFoundNoRoom(t *testing.T) {
 }
 
 func TestSetsThatMergeStayExposed(t *testing.T) {
-	sets := depSets{}
-	sets.union([]object.Key{keyA, keyB})
-	sets.find(keyA).expose(7)
-	sets.union([]object.Key{keyC, keyB})
-	sets.remove(keyB)
-	if a, b, c := sets.exposed(keyA), sets.exposed(keyB), sets.exposed(keyC); a != 7 || b != 0 || c != 7 {
+	r := withCourier()
+	r.write(keyA, keyB)
+	r.dirty[keyA].depSet().expose(7)
+	r.write(keyC, keyB)
+	r.propose()
+	r.write(keyA)
+	r.write(keyC)
+	r.commitOne()
+	if a, b, c := r.dirty[keyA].exposed(), r.dirty[keyB].exposed(), r.dirty[keyC].exposed(); a != 7 || b != 0 || c != 7 {
 		t.Errorf("exposed at %d, %d and %d, want 7, 0 and 7", a, b, c)
 	}
 }

@@ -1,11 +1,11 @@
 package custody
 
-import "github.com/halden-market/fletch/internal/core/object"
-
 // depSet is a dependency set: objects that uncommitted operations have used together,
 // directly or through others. A message about one of them reveals all those operations,
 // and no others. The rest of its entry has committed too, but nobody can know that yet.
 // So only reads of the set's objects need wait for what a courier has sent.
+//
+// The sets are a union-find: they merge and never split. An object leaves its set when its history ends.
 type depSet struct {
 	parent *depSet // nil in a root
 	// exposed, in a root, is the last entry in which a courier may have revealed the set.
@@ -25,30 +25,20 @@ func (s *depSet) expose(entry uint64) {
 	root.exposed = max(root.exposed, entry)
 }
 
-// depSets is a union-find over the objects of uncommitted operations and courier
-// messages. Sets merge and never split. An object leaves its set when the last entry
-// that touched it commits.
-type depSets map[object.Key]*depSet
-
-// find returns the root of an object's set, and makes a set if it has none.
-func (d depSets) find(key object.Key) *depSet {
-	s := d[key]
-	if s == nil {
-		s = &depSet{}
-		d[key] = s
+// depSet returns the root of an object's set, and makes a set if it has none.
+func (h *history) depSet() *depSet {
+	if h.set == nil {
+		h.set = &depSet{}
 	}
-	return s.root()
+	return h.set.root()
 }
 
 // union merges the sets of some objects. A newcomer joins a set that exists. If that joined
 // the newcomer's instead, each operation on a hot object would make the path to its root longer.
-func (d depSets) union(keys []object.Key) {
+func union(objects ...*history) {
 	var merged *depSet
-	before := make([]*depSet, 0, object.MaxKeys)
-	for _, key := range keys {
-		s := d[key]
-		before = append(before, s)
-		switch {
+	for _, h := range objects {
+		switch s := h.set; {
 		case s == nil:
 		case merged == nil:
 			merged = s.root()
@@ -61,19 +51,15 @@ func (d depSets) union(keys []object.Key) {
 	if merged == nil {
 		merged = &depSet{}
 	}
-	for i, key := range keys {
-		if before[i] != merged {
-			d[key] = merged
-		}
+	for _, h := range objects {
+		h.set = merged
 	}
 }
 
-// exposed is the last entry in which a courier may have revealed an object, or 0.
-func (d depSets) exposed(key object.Key) uint64 {
-	if s := d[key]; s != nil {
-		return s.root().exposed
+// exposed is the last entry in which a courier may have revealed an object, or 0. The history may be nil.
+func (h *history) exposed() uint64 {
+	if h == nil || h.set == nil {
+		return 0
 	}
-	return 0
+	return h.set.root().exposed
 }
-
-func (d depSets) remove(key object.Key) { delete(d, key) }

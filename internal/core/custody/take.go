@@ -101,23 +101,23 @@ func (t *taker) take(m *wire.Parcel) {
 	if len(m.Parcel.Buckets) > 0 {
 		t.backlog.checkBuckets()
 	}
-	var keys []object.Key
+	keys := make([]object.Key, 0, len(m.Parcel.Objects))
+	var settled []object.Arrow
 	for _, o := range m.Parcel.Objects {
 		if held := t.pipeline.Draft.Objects.Get(o.Key); held != nil && held.Moves == o.Moves {
-			t.pipeline.Touch(o.Key)
 			keys = append(keys, o.Key)
 			// An object that is back before its give is known to have committed is still in a
-			// dependency set. If it left by express, no commit would ever remove it from there.
-			if !m.Parcel.Express && !t.courier.inDepSet(o.Key) {
-				t.pipeline.markUntouched(o.Key)
-			}
+			// dependency set. If it left by express, it would leave that set too soon.
+			h := t.pipeline.touch(o.Key)
+			h.untouched = !m.Parcel.Express && h.set == nil
+		}
+		if o.Home == 0 {
+			settled = append(settled, object.Arrow{Key: o.Key, Place: object.Place{Shelf: t.pipeline.ID(), Moves: o.Moves}})
 		}
 	}
 	t.pipeline.OnCommit(Soon, func() {
-		for _, o := range m.Parcel.Objects {
-			if o.Home == 0 {
-				t.router.Point(object.Arrow{Key: o.Key, Place: object.Place{Shelf: t.pipeline.ID(), Moves: o.Moves}})
-			}
+		for _, a := range settled {
+			t.router.Point(a)
 		}
 	})
 	t.hooks.Listener.Arrived(m.Parcel.Giver, keys, m.Usage)
