@@ -28,7 +28,7 @@ type lookahead struct {
 	speculation *timeshare.Speculation
 	replicas    *replicaSet
 
-	line    []arrival
+	line    lane
 	plans   int // made of this line
 	untimed untimed
 

@@ -239,3 +239,23 @@ func TestAHolderIsFullWhileItsQueueStands(t *testing.T) {
 		n.env.Now += admission.Target
 	}
 }
+
+func TestCheckoutsPassAnyBacklogOfHoldsWithoutStarvingIt(t *testing.T) {
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	const each = 2 * roundWork
+	for i, priority := range []object.Priority{object.Normal, object.High} {
+		for id := range uint64(each) {
+			r := request(uint64(i)*each + id)
+			r.Route.Hot, r.Route.Priority = true, priority
+			q.take(3, r)
+		}
+		q.env.Now += 5 * admission.Step
+	}
+	q.beginRound()
+	q.drain()
+	holds := slices.DeleteFunc(slices.Clone(worker.done), func(id uint64) bool { return id >= each })
+	if len(worker.done) != roundWork || len(holds) != roundWork/8 || !slices.IsSorted(holds) {
+		t.Errorf("a round did %d requests, and of the holds %v", len(worker.done), holds)
+	}
+}
