@@ -36,7 +36,7 @@ func (s *Shelf) rush() *wire.Rush {
 		return nil
 	}
 	if s.lastRushAt != s.Env.Now {
-		s.lastRush = &wire.Rush{Demand: demand, Rejections: rejections, Front: s.Leader.Neighbour()}
+		s.lastRush = &wire.Rush{Demand: demand, Rejections: rejections, Front: s.Leader.Neighbour(), Wait: s.Node.QueueWait()}
 		s.lastRushAt = s.Env.Now
 	}
 	return s.lastRush

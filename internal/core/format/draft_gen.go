@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "488c4db8298407d5"
+const goldenDigest = "5763a2c458db4720"

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -17,6 +19,8 @@ type Rush struct {
 	Demand, Rejections float32
 	// Front is the holder's neighbour at which shared reads should meet last, or 0 if it has none that is fit.
 	Front object.ProxyID
+	// Wait is how long the oldest request in the holder's queue has waited.
+	Wait time.Duration
 }
 
 // Stop is a place on a shared read's way. Each message goes to a later one, so none can circle.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Rush) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendFloat32(o, z.Demand)
 	o = msgp.AppendFloat32(o, z.Rejections)
 	o, err = z.Front.MarshalMsg(o)
@@ -19,6 +19,7 @@ func (z *Rush) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Front")
 		return
 	}
+	o = msgp.AppendDuration(o, z.Wait)
 	return
 }
 
@@ -30,8 +31,8 @@ func (z *Rush) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Demand, bts, err = msgp.ReadFloat32Bytes(bts)
@@ -49,13 +50,18 @@ func (z *Rush) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Front")
 		return
 	}
+	z.Wait, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wait")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rush) Msgsize() (s int) {
-	s = 1 + msgp.Float32Size + msgp.Float32Size + z.Front.Msgsize()
+	s = 1 + msgp.Float32Size + msgp.Float32Size + z.Front.Msgsize() + msgp.DurationSize
 	return
 }
 

@@ -21,6 +21,10 @@ const (
 	// The time between two parcels is a millisecond for each sharedFrom operations a second on the object.
 	sharedFrom = 2000
 	widestGap  = 10 * time.Millisecond
+	// Visits that will queue at a full holder anyhow spend one part in waitShare of that time here, up to fullGap.
+	// Fewer parcels shorten its queue, and so the gap too.
+	waitShare = 4
+	fullGap   = 25 * time.Millisecond
 	// hubGap is the least gap at which visits go by the hub. Below it, few would meet there.
 	hubGap = 4 * time.Millisecond
 	// A shelf sends its own parcels if they have enoughVisits each. That also bounds what a hub is sent.
@@ -113,7 +117,7 @@ func (p *policy) passToHub(r *wire.OpRequest) bool {
 func (p *policy) sendVisits(q *visitQueue) {
 	requests := q.requests
 	q.requests = nil
-	q.leaveAt = p.Env.Now + q.gap
+	q.leaveAt = p.Env.Now + max(q.gap, min(p.Router.Rush(q.to).Wait/waitShare, fullGap))
 
 	var parcel []shelf.Transfer
 	var leaving, left []*wire.OpRequest
