@@ -142,3 +142,19 @@ func TestAnOperationThatHasChasedEnoughDoesNotDragASaleAway(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyWaitsAtHomeForACartThatVisitsASale(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		op := s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil)
+		atSale := story.Watch(s.Stage, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == venue && l.Message.Op.ID == op.ID })
+		moves := story.Watch(s.Stage, story.Carries(s.cart))
+		first := s.Submit(shopper, op)
+		s.Await("the visit", atSale.Any)
+		second := s.Submit("virginia-3", op)
+		s.Advance(time.Second)
+		if !first.Answered || !second.Answered || len(atSale.Seen) != 1 || len(moves.Seen) != 2 {
+			t.Errorf("answered: %t, %t; the sale got %d requests, and the cart moved %d times", first.Answered, second.Answered, len(atSale.Seen), len(moves.Seen))
+		}
+		s.Expect(shopper, s.block, "1")
+	})
+}
