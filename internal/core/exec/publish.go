@@ -7,10 +7,10 @@ import (
 )
 
 // write makes an operation's writes, and publishes those that are in change feeds. Asked and op are as in store.
-func (x *runner) write(asked, op *object.Operation, puts []object.Put) {
+func (x *runner) write(asked, op *object.Operation, objects []*object.Object, puts []object.Put) {
 	fed := make([]custody.Put, 0, object.MaxKeys)
 	for _, put := range puts {
-		switch o := x.Object(op.Keys[put.Key]); {
+		switch o := objects[put.Key]; {
 		case !o.Exists() && len(put.Value) == 0:
 		case x.Leader.Draft.Feeding.Has(o.Key):
 			fed = append(fed, custody.Put{Object: o, Value: put.Value})
