@@ -77,7 +77,7 @@ func (w *checker) sent(m wire.Message) {
 		w.terms[id] = max(w.terms[id], raft.Term)
 	}
 	if relay, ok := m.(*wire.Relay); ok {
-		m, _, _ = wire.Decode(relay.Message)
+		m, _ = relay.Open()
 	}
 	if offer, ok := m.(*wire.Parcel); ok && !offer.Parcel.Express && !w.void[offer.Parcel.Giver] {
 		if p := offer.Parcel; p.Number > w.log(p.Giver).state.Lane(shelf.Lane{Peer: p.Taker}).Given {

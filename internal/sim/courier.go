@@ -72,7 +72,7 @@ func (cs *clients) startChasing(length time.Duration) {
 
 func carriedKeys(courierBatch *wire.CourierBatch) (keys []object.Key) {
 	for _, deferred := range courierBatch.Messages {
-		m, _, _ := wire.Decode(deferred.Message)
+		m, _ := deferred.Open()
 		if offer, ok := m.(*wire.Parcel); ok {
 			keys = append(keys, offer.Parcel.Keys()...)
 		}

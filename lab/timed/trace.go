@@ -91,7 +91,7 @@ func (t *tracer) note(p *process, e *envelope, arrived time.Duration) {
 	}
 	h := hop{*e, arrived, now}
 	if relay, ok := e.message.(*wire.Relay); ok {
-		h.message, _, _ = wire.Decode(relay.Message)
+		h.message, _ = relay.Open()
 	}
 	switch m := h.message.(type) {
 	case *wire.OpRequest:

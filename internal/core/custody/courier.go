@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -66,8 +65,6 @@ type courier struct {
 	exposed uint64
 	// backoffUntil has the time until which no courier is used toward a region.
 	backoffUntil map[atlas.RegionID]time.Duration
-
-	scratch []byte
 }
 
 // courierBatch is the messages of one entry for one courier.
@@ -247,6 +244,9 @@ func (c *courier) step(b *courierBatch) (left bool) {
 			}
 		}
 		for _, m := range slices.Concat(b.parcels, b.others) {
+			if b.handed {
+				m.message = wire.Again(m.message)
+			}
 			c.env.Send(m.to, m.message)
 		}
 		return true
@@ -265,22 +265,12 @@ func (c *courier) handOver(b *courierBatch) {
 	c.env.Send(b.courier.ID, &wire.CourierBatch{Shelf: c.pipeline.ID(), Term: c.pipeline.Term, Index: b.index, Messages: c.relays(b)})
 }
 
-// relays encodes a batch's messages, all into one allocation.
 func (c *courier) relays(b *courierBatch) []wire.Relay {
 	relays := make([]wire.Relay, 0, len(b.parcels)+len(b.others))
-	c.scratch = c.scratch[:0]
 	for _, messages := range [][]deferredMessage{b.parcels, b.others} {
 		for _, m := range messages {
-			start := len(c.scratch)
-			c.scratch = wire.Append(c.scratch, m.message)
-			relays = append(relays, wire.Relay{From: c.env.Self, To: m.to, Message: c.scratch[start:]})
+			relays = append(relays, wire.NewRelay(c.env.Self, m.to, m.message))
 		}
-	}
-	encoded := bytes.Clone(c.scratch)
-	for i := range relays {
-		size := len(relays[i].Message)
-		relays[i].Message = encoded[:size:size]
-		encoded = encoded[size:]
 	}
 	return relays
 }

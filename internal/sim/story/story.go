@@ -238,7 +238,7 @@ func newTap[M wire.Message](s *Stage, picks func(Sent[M]) bool, passes bool) *Ta
 	t.End = s.Watch(func(from, to *sim.Machine, any wire.Message) bool {
 		if relay, ok := any.(*wire.Relay); ok { // from a courier
 			from = s.MachineOf(relay.From)
-			any, _, _ = wire.Decode(relay.Message)
+			any, _ = relay.Open()
 		}
 		if m, ok := any.(M); ok && picks(Sent[M]{from, to, m}) {
 			t.Seen = append(t.Seen, Sent[M]{from, to, m})

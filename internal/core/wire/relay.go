@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// NewRelay returns a relay whose message is encoded only when the relay is, and so not on the core's thread.
+// The message counts as sent, and must not change.
+func NewRelay(from, to object.ProxyID, m Message) Relay { return Relay{From: from, To: to, opened: m} }
+
+// withRelayed returns m, or a copy in which the messages of its relays are encoded. It overwrites scratch.
+func withRelayed(m Message, scratch []byte) Message {
+	switch m := m.(type) {
+	case *Relay:
+		if m.unencoded() {
+			return &encodeRelays([]Relay{*m}, scratch)[0]
+		}
+	case *CourierBatch:
+		batch := *m
+		batch.Messages = encodeRelays(slices.Clone(m.Messages), scratch)
+		return &batch
+	}
+	return m
+}
+
+func (r *Relay) unencoded() bool { return r.Message == nil && r.opened != nil }
+
+func encodeRelays(relays []Relay, scratch []byte) []Relay {
+	for i := range relays {
+		if r := &relays[i]; r.unencoded() {
+			scratch = Append(scratch[:0], r.opened)
+			r.Message = bytes.Clone(scratch)
+		}
+	}
+	return relays
+}
+
+// Again returns a message that has been relayed, or a copy of it, to send a second time. Sending fills in a mark: see MarkOf.
+func Again(m Message) Message {
+	switch m := m.(type) {
+	case *Answer:
+		return new(*m)
+	case *Parcel:
+		return new(*m)
+	}
+	return m
+}
