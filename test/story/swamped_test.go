@@ -158,3 +158,27 @@ func TestACopyWaitsAtHomeForACartThatVisitsASale(t *testing.T) {
 		s.Expect(shopper, s.block, "1")
 	})
 }
+
+func TestASwampedHoldersHelperRunsACallWhoseCartCameLate(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		other := s.Create(shopper)
+		parcels := story.Intercept(s.Stage, func(l story.Sent[*wire.Parcel]) bool { return l.To.Name == venue })
+		late := s.Submit(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil))
+		s.Advance(150 * time.Millisecond)
+		request := story.Intercept(s.Stage, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == venue && l.Message.Op.Keys[0] == other })
+		s.Submit(shopper, s.Call("holds", "expire", []object.Key{other, s.block}, nil, nil))
+		s.Await("the second request", request.Any)
+		parcels.End()
+		request.End()
+		s.Machine(venue).Pause() // so that they share a round, as they would at a full holder
+		parcels.Deliver(s.Stage)
+		request.Deliver(s.Stage)
+		s.Advance(time.Millisecond)
+		s.Machine(venue).Resume()
+		s.Advance(time.Second)
+		s.Expect(shopper, s.block, "2")
+		if helped := s.Machine(venue).Core().Stats().Speculated; helped != 2 || !late.Answered {
+			t.Errorf("the helper has run %d calls; answered: %t", helped, late.Answered)
+		}
+	})
+}

@@ -64,6 +64,9 @@ func (x *runner) foresee(r wire.OpRequest) (call timeshare.Call, ready bool) {
 		if _, hasRun := first.Receipt(r.Op.ID); hasRun { // all later guesses would build on a second run
 			return call, false
 		}
+		if r.Op.Writes > 0 && !x.receipts.searchSpills(first, &r, nil) { // it will wait for a lookup
+			return call, false
+		}
 	}
 	return x.callOf(&r, nil, r.Op, nil)
 }

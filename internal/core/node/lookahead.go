@@ -14,6 +14,8 @@ const (
 	// maxPlans is how often one line of work is planned. If most guesses are wrong, planning
 	// again after each would cost more than the work.
 	maxPlans = 4
+	// lineTime is about the longest that a line takes.
+	lineTime = 50 * time.Millisecond
 	// A core that is ahead of its helper looks again after helperPoll. After helperPatience without progress it runs the call itself.
 	helperPoll     = 500 * time.Microsecond
 	helperPatience = 3 * time.Millisecond
@@ -90,34 +92,46 @@ func (l *lookahead) clear() {
 	}
 }
 
-// end lets the operations run that have waited on their shelves. They would otherwise spoil the next plan.
-func (l *lookahead) end() {
+// finish runs the waiters at the end of the plan, once the line is done.
+func (l *lookahead) finish() {
+	for _, s := range l.replicas.shelves {
+		if s.open() {
+			s.executor.RunPlanned()
+		}
+	}
 	l.clear()
+}
+
+// end lets the operations run that have waited on their shelves, or join the next plan. They would otherwise spoil it.
+func (l *lookahead) end() {
+	l.finish()
 	l.replicas.runWaiters()
 }
 
-func (l *lookahead) begin(line []arrival) {
+func (l *lookahead) begin(line []arrival, now time.Duration) {
 	l.aheadSince = 0
 	l.line = line
 	l.plans = 0
-	l.plan()
+	l.plan(now)
 }
 
 // mend plans the rest of the line again after a wrong guess.
-func (l *lookahead) mend() {
+func (l *lookahead) mend(now time.Duration) {
 	if l.speculation.Failed() && l.plans < maxPlans && l.worthwhile(len(l.line)) {
-		l.plan()
+		l.plan(now)
 	}
 }
 
 // plan hands the line's calls to the helper. On a swamped holder those that it cannot foresee go last. One whose
-// cart comes in the meantime would otherwise run amid the others, and spoil all later guesses.
-func (l *lookahead) plan() {
+// cart comes in the meantime would otherwise run amid the others, and spoil all later guesses. So would one that is dropped as too old.
+func (l *lookahead) plan(now time.Duration) {
 	plan := l.speculation.NewPlan(len(l.line))
 	first, last := l.line[:0], []arrival(nil)
 	for _, a := range l.line {
 		r, isOp := a.message.(*wire.OpRequest)
-		foresees := func(s *shelfReplica) bool { return s.open() && s.executor.Foresee(r, plan) }
+		foresees := func(s *shelfReplica) bool {
+			return now-a.at < requestLife-lineTime && s.open() && s.executor.Foresee(r, plan)
+		}
 		if isOp && !slices.ContainsFunc(l.replicas.shelves, foresees) && l.offloads {
 			last = append(last, a)
 		} else {
@@ -125,6 +139,11 @@ func (l *lookahead) plan() {
 		}
 	}
 	copy(l.line[len(first):], last)
+	for _, s := range l.replicas.shelves {
+		if s.open() {
+			s.executor.ForeseeWaiters(plan)
+		}
+	}
 	l.plans++
 	l.speculation.Start(plan)
 }
