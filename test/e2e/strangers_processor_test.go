@@ -24,7 +24,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 const floodTime = 15 * time.Second
@@ -383,9 +382,6 @@ func TestHeadsInTinyRecordsLeaveAProxyToItsClients(t *testing.T) {
 
 // The control for the test above.
 func TestHeadsInWholeRecordsLeaveAProxyToItsClients(t *testing.T) {
-	if knownbug.MayFail(t, 864, `the proxy used (0\.9|1\.)\d+ processors; 0 elections`) {
-		return
-	}
 	withstands(t, true, func(ctx context.Context, victim floodTarget) int64 {
 		return repeatHeads(ctx, victim, 16<<10)
 	})

@@ -13,6 +13,8 @@ const (
 	RequestCost    = 10 * time.Microsecond
 	byteInCost     = 8 * time.Nanosecond // most of it is parsing
 	byteOutCost    = time.Nanosecond
+	// wakeCost is that of a turn's timers, and of the thread that wakes to look for its goroutine. No connection can time those.
+	wakeCost = 20 * time.Microsecond
 	// QuestionCost is that of a small question to the core, and ReportCost that of
 	// an answer which is put together from many parts.
 	QuestionCost = 50 * time.Microsecond

@@ -29,7 +29,9 @@ func NewShares(cores int) Shares {
 	arrivals := ofFurtherCores(further - writers)
 	arrivals.quiet /= 4 // most of what a connection costs is not timed: its goroutine, its garbage and its closing
 	arrivals.borrowed = &runtimetune.CrowdArriving
-	return Shares{Arrivals: arrivals, Writers: ofFurtherCores(writers), Other: ofFurtherCores(halfCore)}
+	other := ofFurtherCores(halfCore)
+	other.perWait = wakeCost // its steps are small, where a handshake dwarfs that
+	return Shares{Arrivals: arrivals, Writers: ofFurtherCores(writers), Other: other}
 }
 
 // Delays counts the times that work has had to wait.

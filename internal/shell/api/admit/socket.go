@@ -80,9 +80,20 @@ func (s *Socket) Write(p []byte) (int, error) {
 	if s.Outbox != nil {
 		return s.Outbox.Write(p)
 	}
-	s.Rest()
 	defer s.work()
+	if s.timed && s.later == nil { // the estimate of a handshake has its writes in it
+		defer s.chargeForWrite(time.Now())
+	}
+	s.Rest()
 	return s.Conn.Write(p)
+}
+
+// longestWrite is the most that one write is taken to have worked. One that lasts longer has waited for its reader.
+const longestWrite = 200 * time.Microsecond
+
+// chargeForWrite times a stranger's write, and the passing on of its seat. Each may wake another core, which can cost more than the request.
+func (s *Socket) chargeForWrite(began time.Time) {
+	s.throttle.charge(min(time.Since(began), longestWrite))
 }
 
 // Close also ends a wait for the throttle. Any goroutine may call it.

@@ -39,6 +39,8 @@ type Throttle struct {
 	quiet float64
 	// borrowed, if set, is true for as long as it has them.
 	borrowed *atomic.Bool
+	// perWait is added to the cost of timed work that has to wait.
+	perWait time.Duration
 
 	mu sync.Mutex
 	fairQueue
@@ -77,6 +79,9 @@ func (t *Throttle) enter(who Caller, w *waiter, closed <-chan struct{}, deadline
 		t.seatIfTimed(w)
 		t.mu.Unlock()
 		return w.seat, nil
+	}
+	if w.timed {
+		w.cost += t.perWait
 	}
 	w.ready = make(chan struct{})
 	t.add(who, w)
