@@ -131,3 +131,16 @@ func TestAJobThatBlocksHoldsUpNoOther(t *testing.T) {
 		return len(c.idle) == idleHands
 	})
 }
+
+// The end of the input comes with the request, so the poller tells of both at once.
+func TestAConnectionThatIsHalfClosedEndsWithItsAnswer(t *testing.T) {
+	h := start(t, Config{Limits: Limits{Park: time.Hour}})
+	for range 50 {
+		w := h.regular(t)
+		must(t, w.SetDeadline(time.Now().Add(30*time.Second)))
+		must(t, w.say(head("GET /v1/objects/none")).Conn.(*net.TCPConn).CloseWrite())
+		h.expect(w.reply(), 404, "no object")
+		_, err := io.ReadAll(w.reader)
+		must(t, err)
+	}
+}

@@ -14,6 +14,13 @@ func Read(fd uintptr, p []byte) (int, error) { return call(syscall.Read, fd, p) 
 // Write writes to a socket that does not block.
 func Write(fd uintptr, p []byte) (int, error) { return call(syscall.Write, fd, p) }
 
+func askWhatIsLeft(uintptr) {}
+
+func readAndLook(fd uintptr, p []byte) (n int, more bool, err error) {
+	n, err = Read(fd, p)
+	return n, n > 0, err
+}
+
 func limitUnacknowledged(uintptr, time.Duration) {}
 
 func delayAcknowledgements(uintptr) {}

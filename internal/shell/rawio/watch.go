@@ -1,6 +1,7 @@
 package rawio
 
 import (
+	"io"
 	"net"
 	"syscall"
 )
@@ -15,7 +16,7 @@ var ErrNoInput error = syscall.EAGAIN
 type Watch struct {
 	conn     *conn
 	on       bool
-	expected bool // input may have come since a read last emptied the socket
+	expected bool // input, or its end, may have come since a read last emptied the socket
 	try      func(fd uintptr)
 }
 
@@ -26,7 +27,8 @@ func WatchOf(c net.Conn) *Watch {
 		return nil
 	}
 	if raw.watch.conn == nil {
-		raw.watch = Watch{conn: raw, try: func(fd uintptr) { raw.in.read(fd) }}
+		raw.watch = Watch{conn: raw, try: raw.watch.receive}
+		_ = raw.raw.Control(askWhatIsLeft) // it fails only if the connection is closed
 	}
 	return &raw.watch
 }
@@ -58,6 +60,14 @@ func (w *Watch) read(p []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	w.expected = in.done == len(p)
 	return in.done, in.err
+}
+
+// receive cannot go by a short read: the end of the input may have come with the last bytes, under the same notice.
+func (w *Watch) receive(fd uintptr) {
+	in := &w.conn.in
+	in.done, w.expected, in.err = readAndLook(fd, in.buf)
+	if in.done == 0 && in.err == nil {
+		in.err, w.expected = io.EOF, true
+	}
 }
