@@ -50,7 +50,21 @@ type Counts struct {
 var ErrBadRows = errors.New("nothing is imported, because of the bad rows")
 
 // Run checks the file, and then writes it. Its counts include those of the runs that it goes on from.
-func (im *Import) Run(ctx context.Context) (_ Counts, err error) {
+func (im *Import) Run(ctx context.Context) (Counts, error) {
+	counts, err := im.run(ctx)
+	if err == nil {
+		return counts, im.state.remove()
+	}
+	if ctx.Err() != nil { // the rows under way only know their last answers
+		err = fmt.Errorf("the import was interrupted: %w", context.Cause(ctx))
+	}
+	if im.state != nil {
+		err = errors.Join(err, im.state.save())
+	}
+	return counts, err
+}
+
+func (im *Import) run(ctx context.Context) (_ Counts, err error) {
 	rows := &survey{cluster: im.Cluster}
 	if err := im.Each(func(row Row) error { return rows.add(ctx, row, im.Report) }); err != nil {
 		return Counts{}, err
@@ -65,10 +79,8 @@ func (im *Import) Run(ctx context.Context) (_ Counts, err error) {
 		}
 	}
 	im.state.Bad = rows.bad
-	if err := im.send(ctx, rows); err != nil {
-		return im.state.Counts, errors.Join(err, im.state.save())
-	}
-	return im.state.Counts, im.state.remove()
+	err = im.send(ctx, rows)
+	return im.state.Counts, err
 }
 
 func (im *Import) send(ctx context.Context, rows *survey) error {
