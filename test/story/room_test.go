@@ -317,7 +317,10 @@ func deleteBesideRefusals(t *testing.T, seconds int) {
 			story.Run(t, func(s *story.Stage) {
 				s.Deploy("osaka-1", "janitor", source)
 				small, large := s.Create("osaka-2"), stock(s, "osaka-2")
-				fillTo(s, follower(s, "osaka-2"), 200)
+				for _, m := range s.Machines() { // so that no move ends the pressure
+					m.SetMemory(1)
+				}
+				s.Advance(time.Second)
 				discard := s.Call("janitor", functions[1], large[:1], nil, []byte("1"))
 				for range seconds {
 					for range 37 {
@@ -325,6 +328,7 @@ func deleteBesideRefusals(t *testing.T, seconds int) {
 						s.Advance(27 * time.Millisecond)
 					}
 					if s.Do("osaka-2", discard).Outcome.Status == object.Succeeded {
+						noRoom(s, "a call that frees nothing", s.Do("osaka-2", s.Call("janitor", functions[0], []object.Key{small}, nil, []byte("2"))))
 						return
 					}
 				}
