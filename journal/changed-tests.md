@@ -474,7 +474,7 @@ Each change was read by somebody who had not made it. All others were as strict.
 
 | Test | No longer demands |
 |---|---|
-| `TestShortAudit`, now on the newer checker | Deploys amid its faults, and that a doctored copy of its own record fails. The grace of a timeout is 0.75 s again |
+| `TestShortAudit`, now on the newer checker | Nothing any more. It deploys amid its faults again, holds every call to those deploys, and demands that a doctored copy of its own record fails |
 | The lab's earliest time for a follow-up | That `ctx.now` lags by at most 0.5 s. It allows the promised 2 s ([why](first-runs-of-the-target.md#where-the-lab-was-wrong)) |
 | `TestAFullProxySellsFirstAndRefusesBrowsing` | That reads wait twice as long as checkouts at the median. They must at p99, and checkouts' median has a limit of its own |
 | `TestABuyerIsAskedBackBeforeOthersAndBeforeSheGivesUp` | That buyers are asked back faster than others. Their own rate must be higher than it was |
