@@ -299,3 +299,26 @@ func TestNoRoundOfARecoveryGoesOverAllNames(t *testing.T) {
 		}
 	}
 }
+
+// Shelf 2 is a successor in doubt, and has the only copy of shelf 1.
+func TestAPlanThatKeepsAnotherTellsADeletedKeyFromALostOne(t *testing.T) {
+	named := atlas.KeyList{Count: 1, Keys: []object.Key{key}}
+	for _, c := range []struct {
+		first atlas.RecoveryReport
+		want  string
+	}{
+		{atlas.RecoveryReport{Absent: named}, "absent"},
+		{atlas.RecoveryReport{Revived: named}, "absent"}, // and deleted since
+		{atlas.RecoveryReport{Lost: named}, "lost"},
+		{atlas.RecoveryReport{Lost: atlas.KeyList{Count: atlas.MaxListed + 1}}, "lost"},
+	} {
+		c.first.Sources, c.first.Through = []atlas.Source{{Shelf: 1, Term: 3}}, key
+		f := newFixed()
+		f.Unreported = []object.ShelfID{2}
+		f.addSurvivor(holding(1, shelf.Revival{Objects: at(5)}))
+		f.addSurvivor(holding(2, shelf.Revival{Objects: []*object.Object{{Key: key, Moves: 1 << 40}}, Report: c.first}))
+		if got := fate(f.loadAtOnce()); got != c.want {
+			t.Errorf("after the report %+v it is %s", c.first, got)
+		}
+	}
+}

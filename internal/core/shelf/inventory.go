@@ -98,6 +98,7 @@ func (inv *Inventory) copyOf(o *object.Object, in Through) Item {
 	item := Item{Key: o.Key, Kind: Held, Place: object.Place{Moves: o.Moves}, Parcel: in}
 	if inv.lost || inv.state.FencedLost(in.Lane.Peer) {
 		item.Object = o
+		item.Found = inv.state.Recovery.Found(o.Key)
 	}
 	return item
 }

@@ -19,6 +19,8 @@ type Item struct {
 	Parcel Through
 	// Object is the copy itself, if that is on a lost shelf or was bound for one.
 	Object *object.Object
+	// Found is set on a lost successor's copy if its own plan had found the object's last state. An absent one was then deleted, and not lost.
+	Found bool
 }
 
 // ItemKind says what an item is.

@@ -71,8 +71,8 @@ func (z *BucketCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, string(z.Key))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Place.MarshalMsg(o)
@@ -94,6 +94,7 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Found)
 	return
 }
 
@@ -105,8 +106,8 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -153,6 +154,11 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Found, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Found")
+		return
+	}
 	o = bts
 	return
 }
@@ -165,6 +171,7 @@ func (z *Item) Msgsize() (s int) {
 	} else {
 		s += z.Object.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
