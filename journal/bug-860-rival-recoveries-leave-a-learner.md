@@ -1,6 +1,6 @@
 # Bug 860: of two recoveries of the atlas, the loser can leave a member behind
 
-State: open
+State: fixed
 
 Found by: `TestTwoRecoveriesAtOnceThatGiveEachOtherUpEndInOneCluster`, under other seeds
 
@@ -9,6 +9,15 @@ But a shelf then has a member that the atlas does not list, which the simulator'
 
 **Cause.** The losing atlas plans a repair before it gives way, and a shelf's leader adds that learner. The winning atlas never hears of the plan.
 
-**What is not known.** The checker stops the story there. So we have not seen whether the leader drops that member by itself, nor checked a history beyond that point.
+By our reading the leader would not have dropped that member by itself. Its log had the loser's plan, and so it took the winner's, which was from before both recoveries, for outdated.
 
-`TestTheRivalThatLosesLeavesNoLearnerBehind` tries twenty seeds.
+**Fix.** There are two parts.
+- A proxy that has answered a recovery's claim holds off any other new generation that is lower, for the 4 s that the round can last. Most proxies have answered the winner, so the loser plans nothing meanwhile.
+- That wait is bounded, and even a single recovery can lose a plan that a stopped leader had begun. So the controller notices a shelf that has followed a plan of an earlier generation which it does not know.
+  It lists that plan's newcomers as former voters, and gives its own plan a new version.
+
+**An option that lost.** The second part alone converges, but the checker would have had to excuse the time in between. It is unchanged.
+
+**Cost.** If the higher bidder dies or gives up, the other recovery's atlas takes up to 4 s longer to spread.
+
+**Tests.** `TestTheRivalThatLosesLeavesNoLearnerBehind` tries twenty seeds. `TestAShelfThatFollowedALostPlanIsPlannedAgain` has the second part.

@@ -11,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -146,9 +145,6 @@ func TestTwoRecoveriesAtOnceThatGiveEachOtherUpEndInOneCluster(t *testing.T) {
 
 func TestTheRivalThatLosesLeavesNoLearnerBehind(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, 860, `has the members .*, and is planned as`) {
-		return
-	}
 	for seed := range uint64(20) {
 		recoverAsRivals(t, story.Seeded(t, seed, format.Newest, 5, 2))
 	}

@@ -94,6 +94,9 @@ func (in *Inputs) Shelves() []object.ShelfID { return append(in.Lost(), in.Live.
 // Hidden reports whether a shelf is a successor that has not been published. It serves nothing, and may be discarded.
 func (a *Atlas) Hidden(s *Shelf) bool { return s.State == Creating && a.IsRecovering(s.ID) }
 
+// HasWholePlan reports whether a shelf is a hidden successor that has logged all of its plan.
+func (s *Shelf) HasWholePlan() bool { return s.Inputs != nil && s.Recovery != nil }
+
 // LiveShelves lists those that serve, or soon may.
 func (a *Atlas) LiveShelves() (ids []object.ShelfID) {
 	for i := range a.Shelves {
@@ -117,7 +120,7 @@ func (a *Atlas) RecoveryCut() Version {
 // AwaitsApproval reports whether a successor has its plan, and is held back for an operator.
 func (a *Atlas) AwaitsApproval(successor *Shelf) bool {
 	held := func(s Shelf) bool { return s.Recovering() && s.Review }
-	return successor.Inputs != nil && successor.Recovery != nil && successor.WaitingOn == nil && !successor.Approved && slices.ContainsFunc(a.Shelves, held)
+	return successor.HasWholePlan() && successor.WaitingOn == nil && !successor.Approved && slices.ContainsFunc(a.Shelves, held)
 }
 
 // approve names a plan by its successor, which never has another.

@@ -10,7 +10,7 @@ import (
 // irreplaceable lists the survivors of which a hidden successor's whole plan may have the only copy, since no proxy
 // that answers has as good a log. Such a plan is never discarded, even if the operator has given those survivors up.
 func irreplaceable(p *plan, successor *atlas.Shelf) []object.ProxyID {
-	if successor.Inputs == nil || successor.Recovery == nil {
+	if !successor.HasWholePlan() {
 		return nil
 	}
 	return unmatched(p, successor.Inputs.Sources)

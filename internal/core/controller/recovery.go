@@ -179,7 +179,7 @@ func (p recoveryPlanner) dropOldKeys(s *atlas.Shelf) {
 // doubtSuccessor is for an atlas that is being recovered. A version that is lost may have published a successor, and one of
 // its voters that has stopped may have served it then. It may as well have only half its plan. So it is recovered in its turn.
 func doubtSuccessor(next *atlas.Atlas, s *atlas.Shelf, stopped []object.ProxyID) {
-	if slices.ContainsFunc(s.Voters, func(id object.ProxyID) bool { return slices.Contains(stopped, id) }) {
+	if slices.ContainsFunc(next.Members(s.ID), func(id object.ProxyID) bool { return slices.Contains(stopped, id) }) {
 		next.DeclareLost(s)
 		s.AssumedStopped = true // the operator has said so of all that did not answer
 	}

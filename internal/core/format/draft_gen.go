@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "5763a2c458db4720"
+const goldenDigest = "db1df76842949cd2"

@@ -12,6 +12,9 @@ const turnTime = 2 * time.Second
 
 // atlasClaims keeps two recoveries of the atlas from beginning the same generation. Both need most of the roll, so some
 // proxy answers both, and tells the second what the first has claimed. That then claims a higher one, which all adopt in the end.
+//
+// The first may finish too. Its atlas would plan repairs that the second never hears of, so a proxy that has answered the higher
+// claim holds that atlas off for as long as the round can last. This only loses messages, and so is always safe.
 type atlasClaims struct {
 	by     map[object.ProxyID]uint32
 	last   object.ProxyID
@@ -39,4 +42,9 @@ func (c *atlasClaims) ofOthers(but object.ProxyID) (highest uint32) {
 		}
 	}
 	return highest
+}
+
+// holdsOff reports whether a generation has been outbid by a recovery that may be about to finish.
+func (c *atlasClaims) holdsOff(generation uint32, now time.Duration) bool {
+	return generation < c.by[c.last] && now-c.lastAt < atlasPollTime
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -419,9 +418,6 @@ func TestAVoterThatReturnsHoldsAPlanUpUntilItHasToldItsLog(t *testing.T) {
 }
 
 func TestASuccessorUnderReviewReplacesADeadVoter(t *testing.T) {
-	if knownbug.Fails(t, 701, "keeps its dead voter") {
-		return
-	}
 	l := newLoss(t, 1, 10)
 	l.giveUp(true)
 	plan := l.awaitPlan()
@@ -431,4 +427,18 @@ func TestASuccessorUnderReviewReplacesADeadVoter(t *testing.T) {
 	if slices.Contains(l.votersOf(plan), dead) {
 		t.Error("the successor keeps its dead voter")
 	}
+}
+
+func TestAPlanWithTheOnlyCopyOutlivesMostOfItsFirstVoters(t *testing.T) {
+	l := newLoss(t, 1, 10)
+	l.giveUp(true)
+	plan := l.awaitPlan()
+	for _, m := range slices.Concat(l.voters[3:], l.votersOf(plan)[:3]) {
+		l.Add(m.Region)
+		l.Advance(10 * time.Second)
+		m.Kill()
+		l.Advance(30 * time.Second)
+	}
+	l.approve(plan)
+	l.mustEndWith(l.value)
 }
