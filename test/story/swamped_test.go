@@ -182,3 +182,22 @@ func TestASwampedHoldersHelperRunsACallWhoseCartCameLate(t *testing.T) {
 		}
 	})
 }
+
+func TestASwampedShelfLeavesAVisitorsLateExpiryToItsHome(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		s.hold()
+		lost := story.Intercept(s.Stage, expiries)
+		fromSale := story.Watch(s.Stage, func(l story.Sent[*wire.OpRequest]) bool {
+			return l.Message.Op.RunsFollowUp() && s.MachineOf(l.Message.ReplyTo.Proxy).Name == venue
+		})
+		s.Advance(2 * time.Second)
+		s.Succeeded(s.Do(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil)))
+		s.Advance(time.Second)
+		if started := s.Machine(venue).Core().Stats().FollowUpsDone.Ran; started > 0 || fromSale.Any() || !lost.Any() {
+			t.Fatalf("the sale has started %d itself, and sent one: %t; the home has sent one: %t", started, fromSale.Any(), lost.Any())
+		}
+		lost.End()
+		s.Advance(4 * time.Second)
+		s.Expect(shopper, s.block, "2")
+	})
+}

@@ -68,11 +68,11 @@ func (x *runner) contextOf(r *wire.OpRequest, subject *object.FollowUp, wall obj
 
 // Schedule returns what starts the shelf's follow-ups in this term.
 func (x *Executor) Schedule(proxy followup.Proxy) *followup.Schedule {
-	return followup.NewSchedule(x.shelf.Env, x.shelf.Leader, x.runner.followUps, proxy, x.awaits)
+	return followup.NewSchedule(x.shelf.Env, x.shelf.Leader, x.runner.followUps, proxy, x)
 }
 
-// awaits reports whether an attempt to run a follow-up already waits here.
-func (x *Executor) awaits(carrier object.Key, id object.OpID) bool {
+// Awaits implements followup.Executor.
+func (x *Executor) Awaits(carrier object.Key, id object.OpID) bool {
 	q := x.queues.Get(carrier)
 	return q != nil && slices.ContainsFunc(q.Waiters, func(w *Waiter) bool {
 		return w.Request.Op.RunsFollowUp() && w.Request.Op.Step.FollowUp == id

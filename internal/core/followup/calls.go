@@ -23,7 +23,7 @@ const (
 // call starts an attempt at a call, unless it is too soon for one.
 func (s *Schedule) call(a *attempt, wall object.Millis) {
 	switch {
-	case s.awaits(a.carrier, a.ID): // its carrier has been brought here for it
+	case s.executor.Awaits(a.carrier, a.ID): // its carrier has been brought here for it
 		s.putOff(a.entry, lookAgain)
 	case deployed(s.env, a.Call) < a.Module: // a holder waits for the version that the origin has, and for no newer one
 		if uint64(s.env.View.Version) >= a.Module {

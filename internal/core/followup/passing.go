@@ -1,7 +1,6 @@
 package followup
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -9,7 +8,11 @@ import (
 )
 
 // visitTime is longer than an object stays on a shelf that it visits, even one with a standing queue.
-const visitTime = 400 * time.Millisecond
+// On a swamped shelf it may stay for as long as a request can wait, and then a commit.
+const (
+	visitTime        = 400 * time.Millisecond
+	swampedVisitTime = 2 * time.Second
+)
 
 // passing has the timers of objects that have just come for a visit. They are nearly always gone again
 // within milliseconds, and a hot shelf sees ten thousand a second. To index them would be wasted. To start
@@ -28,10 +31,31 @@ func (p passing) remove(f *object.FollowUp) (v visitor, found bool) {
 	return v, found
 }
 
+// longestVisit is how long a timer may be passing.
+func (s *Schedule) longestVisit() time.Duration {
+	if s.executor.Swamped() {
+		return swampedVisitTime
+	}
+	return visitTime
+}
+
+// homesTurn is how long a visitor's due call is left to its home. Behind a sale's backlog thousands are late,
+// and their homes' attempts are all under way.
+func (s *Schedule) homesTurn() object.Millis {
+	if s.executor.Swamped() {
+		return object.Millis(callTimeout.Milliseconds())
+	}
+	return lookAgain
+}
+
 // indexVisitors indexes the follow-ups that have been passing for at least some time.
 func (s *Schedule) indexVisitors(stayed time.Duration) {
-	brief := func(f *object.FollowUp) bool { return s.env.Now-s.passing[f].since < stayed }
-	staying := slices.DeleteFunc(slices.Collect(maps.Keys(s.passing)), brief)
+	var staying []*object.FollowUp
+	for f, v := range s.passing {
+		if s.env.Now-v.since >= stayed {
+			staying = append(staying, f)
+		}
+	}
 	slices.SortFunc(staying, func(a, b *object.FollowUp) int { return a.ID.Compare(b.ID) })
 	for _, f := range staying {
 		v, _ := s.passing.remove(f)
