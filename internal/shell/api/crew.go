@@ -2,7 +2,7 @@ package api
 
 import "sync"
 
-// idleHands is the most goroutines that a crew keeps without work. They save those who wait at the door from growing a new stack each.
+// idleHands is the most goroutines that a crew keeps without work. They save those who wait for a throttle from growing a new stack each.
 const idleHands = 256
 
 // crew does jobs in the order of their coming, on as few goroutines as it can. One that runs many jobs in a row

@@ -79,21 +79,22 @@ func (d *desk) write(to io.Writer) error {
 	return cmp.Or(d.ctx.Response.Write(d.writer), d.writer.Flush())
 }
 
-// pause is what an exchange keeps of its desk while it waits for the core.
+// pause is what an exchange keeps of its desk while it waits for the door or the core.
 type pause struct {
-	// saved has a line for each name and each value of the answer's headers so far, and from head on the request's head.
+	// saved has a line for each name and each value of the answer's headers so far, and from head on the request:
+	// all of it at the door, and then only its head.
 	saved []byte
 	head  int
 	// desk is set from the end of the pause until the request is recalled.
 	desk *desk
 }
 
-func (x *exchange) beginPause(head []byte) {
-	saved := x.pause.saved
+func (x *exchange) beginPause(request []byte) {
+	saved := x.pause.saved[:0]
 	for name, value := range x.Response.Header.All() {
 		saved = append(append(append(append(saved, name...), '\n'), value...), '\n')
 	}
-	x.pause = pause{saved: append(saved, head...), head: len(saved)}
+	x.pause = pause{saved: append(saved, request...), head: len(saved)}
 	scratches.Put(x.scratch)
 	x.RequestCtx, x.scratch, x.param, x.chunks = nil, nil, nil, nil
 }
@@ -117,4 +118,14 @@ func (x *exchange) recall() {
 		_ = d.parseHead(x.conn, x.pause.saved[x.pause.head:]) // it has been parsed before
 		x.param, _ = x.route.match(d.uri.PathOriginal())
 	}
+}
+
+// resume restores all of a request that has waited at the door, and returns its head.
+func (x *exchange) resume(d *desk) (head []byte) {
+	x.endPause(d)
+	x.recall()
+	input := append(d.input[:0], x.pause.saved[x.pause.head:]...)
+	head = input[:len(input)-d.reader.Buffered()]
+	x.chunks = input[len(head):]
+	return head
 }

@@ -22,32 +22,51 @@ func (s *Server) atDoor(usual object.Priority, handle handler) handler {
 		if !x.reads() {
 			claim.Cost = admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), operations.MaxTxnBody))
 		}
-		if p := s.admit(x, claim); p != nil {
-			return p
-		}
-		return handle(x)
+		return s.admit(x, claim, handle)
 	}
 }
 
-// admit waits for a request's turn, or refuses it. A proxy that diverts its clients must refuse all of
+// admit lets a handler have a request in its turn, or refuses it. A proxy that diverts its clients must refuse all of
 // them alike, since any other answer tells a client or a balancer that it is back. Only one that has nowhere else to go may stay.
-func (s *Server) admit(x *exchange, claim admission.Claim) (refusal *problem.Problem) {
+func (s *Server) admit(x *exchange, claim admission.Claim, handle handler) *problem.Problem {
 	if s.backend.Diverts() && len(x.header("Fletch-Last-Resort")) == 0 {
 		x.conn.Socket.EarnCredit()
 		return problem.FromRequest(object.Unavailable, node.Diverting, true)
 	}
-	v, waited := s.door.Pass(claim, x.Timeout)
+	if s.door.Enters(claim.Priority) {
+		return handle(x)
+	}
+	x.turn = turn{claim: claim, handle: handle, since: time.Now()}
+	if x.crewed {
+		return nil
+	}
+	x.turn.verdict, _ = s.door.Pass(claim, x.Timeout)
+	return x.takeTurn()
+}
+
+// turn is a request's wait at the door.
+type turn struct {
+	claim   admission.Claim
+	handle  handler // nil unless the request has yet to take its turn
+	since   time.Time
+	verdict admit.Verdict
+}
+
+// takeTurn acts on the door's verdict.
+func (x *exchange) takeTurn() *problem.Problem {
+	handle, v, waited := x.turn.handle, x.turn.verdict, time.Since(x.turn.since)
+	x.turn = turn{}
 	if v.Refused || waited > x.Timeout/2+admit.Leeway { // a late poll leaves too little for the work
-		refusal = problem.Overloaded.Because(admit.DoorFull)
+		refusal := problem.Overloaded.Because(admit.DoorFull)
 		refusal.RetryAfter = v.RetryAfter
 		if !v.Unpaced { // or else short timeouts would be a way past the polls and the throttle alike
 			x.conn.Socket.EarnCredit()
 		}
-	} else if waited > 0 {
-		x.Waited = waited
-		x.Timeout = max(x.Timeout-waited, time.Millisecond)
+		return refusal
 	}
-	return refusal
+	x.Waited = waited
+	x.Timeout = max(x.Timeout-waited, time.Millisecond)
+	return handle(x)
 }
 
 // priorityOf is the declared priority of the procedure that a request calls, or else the usual.

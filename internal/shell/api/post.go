@@ -9,6 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/rawio"
 )
@@ -17,17 +18,18 @@ import (
 //
 // A request waits tens of milliseconds for the core, and all that it holds meanwhile leaves the processor's caches. So here it
 // holds no goroutine, no buffer and nothing of fasthttp's. The connection's own goroutine only tells the crew when there is input.
+// Nor does it at the door, where thousands wait just when the proxy has no time to find them memory.
 // One job reads the request and starts it, and another answers it. Both take the same steps as Server.handle, admission included.
 // At the first request that is not ordinary, the connection goes back to fasthttp's server, with the bytes that were read.
 //
 // Invariants:
-//   - While busy is set, the connection belongs to one job, or to the request that waits for the core. Otherwise nobody uses it.
+//   - While busy is set, the connection belongs to one job, or to the request that waits. Otherwise nobody uses it.
 //   - No job begins once there is an ending.
 type post struct {
 	server *Server
 	conn   *conn
 	watch  *rawio.Watch
-	// waiting is the request that the core has.
+	// waiting is the request that the door or the core has.
 	waiting *exchange
 	// drained is set if the last read has left nothing in TLS.
 	drained bool
@@ -153,19 +155,48 @@ func (p *post) read() {
 		return
 	}
 	x := s.newExchange(c, &d.ctx)
-	x.chunks = input[len(head):]
+	x.chunks, x.crewed = input[len(head):], true
 	refusal := s.prepare(x)
-	switch {
+	if x.turn.handle == nil {
+		p.start(d, x, head, refusal)
+		return
+	}
+	p.pause(x, input)
+	s.door.Wait(x.turn.claim, x.Timeout, p.hearVerdict)
+}
+
+func (p *post) hearVerdict(v admit.Verdict) {
+	p.waiting.turn.verdict = v
+	p.server.crew.do(p.enter)
+}
+
+// enter is the job that follows a wait at the door.
+func (p *post) enter() {
+	d, x := desks.Get().(*desk), p.waiting
+	defer d.giveBack()
+	p.waiting = nil
+	s, head := p.server, x.resume(d)
+	p.start(d, x, head, s.guarded(x, func(x *exchange) *problem.Problem { return s.proveAbsence(x, x.takeTurn()) }))
+}
+
+// start hands a request to the core, unless it has been refused.
+func (p *post) start(d *desk, x *exchange, head []byte, refusal *problem.Problem) {
+	switch s := p.server; {
 	case refusal != nil:
 		p.send(d, x, refusal)
 	case s.objects.CanStart(&x.incoming):
-		c.Socket.Rest()
-		x.beginPause(head)
-		p.waiting = x
+		p.pause(x, head)
 		s.objects.Start(&x.incoming, p.replied)
 	default:
 		p.send(d, x, s.guarded(x, s.run))
 	}
+}
+
+// pause keeps no more of a request than some of its bytes.
+func (p *post) pause(x *exchange, kept []byte) {
+	p.conn.Socket.Rest()
+	x.beginPause(kept)
+	p.waiting = x
 }
 
 // endingOf judges a read that gave nothing.

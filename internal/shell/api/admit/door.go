@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/object"
 	systemclock "github.com/halden-market/fletch/internal/shell/clock"
 )
 
@@ -18,13 +19,14 @@ import (
 // Invariant: the alarm is set, or a poll is ending, whenever the doorway wants one.
 type Door struct {
 	mu      sync.Mutex
-	doorway Doorway[chan<- Verdict]
+	doorway Doorway[*ticket]
 	armed   bool
 	alarm   interface {
 		After(time.Duration)
 		Close()
 	}
 	core     Core
+	made     time.Time
 	awaiting bool // the alarm has rung, and the core has yet to begin a round
 	// pressed is set once somebody waits for the poll under way, which was at pressedAt.
 	pressed   bool
@@ -45,30 +47,64 @@ type Core interface {
 // leastCost is what the cheapest operation takes in a large batch.
 const leastCost = 40 * time.Microsecond
 
-func NewDoor(core Core) *Door { return &Door{core: core} }
+func NewDoor(core Core) *Door { return &Door{core: core, made: time.Now()} }
 
-// Pass returns when it is a request's turn, or that has not come in time.
-func (d *Door) Pass(claim admission.Claim, timeout time.Duration) (v Verdict, waited time.Duration) {
+// Enters reports whether a request may start at once. If not, it should Wait or Pass.
+func (d *Door) Enters(priority object.Priority) bool {
 	d.mu.Lock()
-	now := systemclock.Mono()
-	if d.closed || d.entersInRest(now) || d.doorway.Enters(claim.Priority, now) {
-		d.arm()
-		d.mu.Unlock()
-		return Verdict{}, 0
-	}
-	told := make(chan Verdict, 1)
-	d.doorway.Wait(claim, told, timeout, now, tell)
-	d.arm()
-	d.mu.Unlock()
-	overdue := time.NewTimer(timeout + Leeway)
-	defer overdue.Stop()
-	select {
-	case v = <-told:
-	case <-overdue.C: // its place stays in the doorway, and what it is told there is lost
-		v = Verdict{Refused: true, Unpaced: true}
-	}
-	return v, systemclock.Mono() - now
+	defer d.mu.Unlock()
+	defer d.arm()
+	return d.enters(priority, d.now())
 }
+
+func (d *Door) enters(priority object.Priority, now time.Duration) bool {
+	return d.closed || d.entersInRest(now) || d.doorway.Enters(priority, now)
+}
+
+// Wait calls hear once, when it is a request's turn or that has not come in time. Hear must not block, nor use the door.
+func (d *Door) Wait(claim admission.Claim, timeout time.Duration, hear func(Verdict)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	defer d.arm()
+	now := d.now()
+	if d.enters(claim.Priority, now) {
+		hear(Verdict{})
+		return
+	}
+	t := &ticket{hear: hear}
+	t.overdue = time.AfterFunc(timeout+Leeway, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		tell(t, Verdict{Refused: true, Unpaced: true})
+	})
+	d.doorway.Wait(claim, t, timeout, now, tell)
+}
+
+// Pass is Wait for a caller that has a goroutine to wait in.
+func (d *Door) Pass(claim admission.Claim, timeout time.Duration) (v Verdict, waited time.Duration) {
+	since, told := time.Now(), make(chan Verdict, 1)
+	d.Wait(claim, timeout, func(v Verdict) { told <- v })
+	v = <-told
+	return v, time.Since(since)
+}
+
+// ticket is a request in the doorway. One that was overdue keeps its place there, and what it is then told is lost.
+type ticket struct {
+	hear    func(Verdict) // nil once it has heard
+	overdue *time.Timer
+}
+
+func tell(t *ticket, v Verdict) {
+	if t.hear != nil {
+		t.overdue.Stop()
+		t.hear(v)
+		t.hear = nil
+	}
+}
+
+// now is the door's clock. Nothing here needs to count the time in which the machine was suspended, which takes a system call.
+// It begins well after 0, which a line takes for the time of its last refusal.
+func (d *Door) now() time.Duration { return time.Hour + time.Since(d.made) }
 
 // entersInRest lets a request past the quotas while the core sleeps for longer than those would take. All that came
 // in a gap between rounds arrives at once, and any that waited would end the gap that makes them cheap.
@@ -80,12 +116,10 @@ func (d *Door) entersInRest(now time.Duration) bool {
 	return true
 }
 
-func tell(told chan<- Verdict, v Verdict) { told <- v }
-
 // arm asks for a poll, if it is time for one. Until somebody waits for that, the core may rest, and its length is no sign of load.
 func (d *Door) arm() {
 	if !d.pressed && d.doorway.KeepsWaiting() {
-		d.pressed, d.pressedAt = true, systemclock.Mono()
+		d.pressed, d.pressedAt = true, d.now()
 		if d.awaiting {
 			d.core.Hurry()
 		}
@@ -114,7 +148,7 @@ func (d *Door) rang() {
 	}
 	d.mu.Unlock()
 	d.core.AwaitRound()
-	d.polled(systemclock.Mono())
+	d.polled(d.now())
 }
 
 func (d *Door) polled(now time.Duration) {
