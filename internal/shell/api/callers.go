@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"strconv"
 	"time"
 
@@ -64,7 +63,10 @@ func (s *Server) claimConnection(x *exchange) *problem.Problem {
 	if s.auth.Revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
 		x.SetConnectionClose()
 	}
-	x.conn.token = cmp.Or(x.conn.token, shown.Caller().Group)
+	if x.conn.token == "" {
+		x.conn.token = shown.Caller().Group
+		x.conn.Socket.EarnCredit() // a pool's spare connections are first used in a stall, when the throttle is slowest
+	}
 	return nil
 }
 

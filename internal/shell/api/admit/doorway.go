@@ -8,13 +8,15 @@ import (
 )
 
 const (
-	// PerPoll is the most operations of one priority that may start between two polls, and fewestPerPoll the least.
-	PerPoll       = 64
+	// PerPoll is the most operations of high priority that may start between two polls. Lower ones are more, and cheaper.
+	// Together they must make batches as large as a busy proxy's gap does, or a proxy at which anybody waits would get less done.
+	PerPoll, normalPerPoll, lowPerPoll = 64, 128, 256
+	// fewestPerPoll is the least that any quota shrinks to.
 	fewestPerPoll = 4
 	// A quota is at most halved by one long poll, and grows by a tenth after a short one.
 	deepestCut, fastestGrowth = 0.5, 1.1
 	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
-	refusalsPerPoll = 160
+	refusalsPerPoll = 320
 	// DoorPatience is the longest that one waits at the door. It leaves time for an answer before its client sends a copy.
 	DoorPatience = admission.Patience / 2
 	// pollMemory is about how many polls their length is averaged over.
@@ -24,14 +26,16 @@ const (
 // doorRules says how each priority fares at the door. A checkout waits for about ten polls, at several proxies. Very short
 // polls would make small batches, and so cost more for each operation.
 var doorRules = [len(object.Priorities)]struct {
-	// longestPoll is the length of a poll beyond which its quota shrinks.
+	// most is its largest quota.
+	most float64
+	// longestPoll is the length of a poll beyond which its quota shrinks in a rush.
 	longestPoll time.Duration
 	// inRush is how long it may wait in a rush.
 	inRush time.Duration
 }{
-	object.High:   {time.Hour, DoorPatience},
-	object.Normal: {50 * time.Millisecond, admission.Target},
-	object.Low:    {20 * time.Millisecond, admission.Target},
+	object.High:   {PerPoll, time.Hour, DoorPatience},
+	object.Normal: {normalPerPoll, 50 * time.Millisecond, admission.Target},
+	object.Low:    {lowPerPoll, 20 * time.Millisecond, admission.Target},
 }
 
 // Verdict is what becomes of a request at the door.
@@ -47,6 +51,9 @@ type Verdict struct {
 //
 // Each priority has a quota for a poll, which follows how long polls take. It cannot cut to no purpose: with fewer
 // the polls come sooner, and a proxy at which anybody waits is never idle.
+//
+// Low priority gives way to normal only in a rush. Most of it is reads, which cost little more than their refusals. If they
+// alone made up for a stall, they would wait several times as long as it had lasted, be refused, and return at twice the cost.
 //
 // Invariants:
 //   - Requests wait in a line only while its quota is used up.
@@ -64,15 +71,26 @@ type entrance[T any] struct {
 	line     admission.Line[T]
 	lastTurn admission.LastTurn
 	started  int     // since the last poll
-	withheld float64 // of PerPoll
+	withheld float64 // of its largest quota
 }
 
-func (e *entrance[T]) quota() float64 { return PerPoll - e.withheld }
+func (d *Doorway[T]) quota(priority object.Priority) float64 {
+	return doorRules[priority].most - d.entrances[priority].withheld
+}
+
+func (d *Doorway[T]) inRush(now time.Duration) bool {
+	for i := range d.entrances {
+		if d.entrances[i].line.InRush(now) {
+			return true
+		}
+	}
+	return false
+}
 
 // Enters starts a request, if there is room for it in this poll.
 func (d *Doorway[T]) Enters(priority object.Priority, now time.Duration) bool {
 	e := &d.entrances[priority]
-	if float64(e.started) >= e.quota() {
+	if float64(e.started) >= d.quota(priority) {
 		return false
 	}
 	e.started++
@@ -85,7 +103,7 @@ func (d *Doorway[T]) Enters(priority object.Priority, now time.Duration) bool {
 func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Duration, tell func(T, Verdict)) {
 	e, rules := &d.entrances[claim.Priority], doorRules[claim.Priority]
 	w := admission.Waiter[T]{Claim: claim, Since: now, Deadline: now + timeout/2, Request: request}
-	if gap := time.Duration(float64(d.poll) / e.quota()); e.line.TurnsAway(claim, rules.inRush, gap, now) {
+	if gap := time.Duration(float64(d.poll) / d.quota(claim.Priority)); e.line.TurnsAway(claim, rules.inRush, gap, now) {
 		d.untold = append(d.untold, w)
 		d.refuse(now, tell)
 	} else {
@@ -96,7 +114,7 @@ func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Du
 // WantsPoll reports whether half of some quota is used. It is whenever anybody waits.
 func (d *Doorway[T]) WantsPoll() bool {
 	for i := range d.entrances {
-		if e := &d.entrances[i]; float64(2*e.started) >= e.quota() {
+		if float64(2*d.entrances[i].started) >= d.quota(object.Priority(i)) {
 			return true
 		}
 	}
@@ -117,9 +135,12 @@ func (d *Doorway[T]) KeepsWaiting() bool {
 func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 	d.poll += (took - d.poll) / pollMemory
 	for i, rules := range doorRules {
-		e := &d.entrances[i]
-		change := min(max(float64(rules.longestPoll)/float64(max(took, 1)), deepestCut), fastestGrowth)
-		e.withheld = PerPoll - min(max(e.quota()*change, fewestPerPoll), PerPoll)
+		e, longest := &d.entrances[i], rules.longestPoll
+		if !d.inRush(now) {
+			longest = max(longest, doorRules[object.Normal].longestPoll)
+		}
+		change := min(max(float64(longest)/float64(max(took, 1)), deepestCut), fastestGrowth)
+		e.withheld = rules.most - min(max(d.quota(object.Priority(i))*change, fewestPerPoll), rules.most)
 		e.started = 0
 		for e.line.Len() > 0 && d.Enters(object.Priority(i), now) {
 			tell(e.line.Next().Request, Verdict{})

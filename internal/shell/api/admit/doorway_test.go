@@ -15,6 +15,7 @@ type visitors struct {
 	t                *testing.T
 	doorway          Doorway[int]
 	now              time.Duration
+	rush             bool
 	told             []bool
 	started, refused []int
 }
@@ -50,12 +51,24 @@ func (v *visitors) poll(took time.Duration) {
 	v.doorway.Polled(took, v.now, v.tell)
 }
 
+// keepRushing has the line of low priority refuse requests for long enough to be in a rush at some time.
+func (v *visitors) keepRushing(until time.Duration) {
+	line := &v.doorway.entrances[object.Low].line
+	for at := until - admission.RushAfter; at <= until; at += admission.RushAfter / 2 {
+		line.Add(admission.Waiter[int]{Since: at})
+		line.Expire(0, false, at)
+	}
+}
+
 // quota lets polls of one length pass, and counts how many of a priority can start after them.
 func (v *visitors) quota(priority object.Priority, polls int, each time.Duration) (count int) {
 	for range polls {
+		if v.rush {
+			v.keepRushing(v.now + each)
+		}
 		v.poll(each)
 	}
-	for count <= PerPoll && v.doorway.Enters(priority, v.now) {
+	for count <= lowPerPoll && v.doorway.Enters(priority, v.now) {
 		count++
 	}
 	return count
@@ -63,18 +76,19 @@ func (v *visitors) quota(priority object.Priority, polls int, each time.Duration
 
 func TestEachPrioritysQuotaFollowsTheLengthOfPolls(t *testing.T) {
 	for i, rules := range doorRules {
-		priority, v := object.Priority(i), &visitors{t: t}
+		priority, v := object.Priority(i), &visitors{t: t, now: time.Hour, rush: true}
+		most := int(rules.most)
 		for _, step := range []struct {
 			after       string
 			polls       int
 			each        time.Duration
 			least, most int
 		}{
-			{"polls that are just short enough", 100, rules.longestPoll, PerPoll, PerPoll},
-			{"one very long poll", 1, 100 * rules.longestPoll, PerPoll * deepestCut, PerPoll * deepestCut},
+			{"polls that are just short enough", 100, rules.longestPoll, most, most},
+			{"one very long poll", 1, 100 * rules.longestPoll, most / 2, most / 2},
 			{"many that are a little too long", 100, rules.longestPoll * 5 / 4, fewestPerPoll, fewestPerPoll},
 			{"one short poll", 1, 0, fewestPerPoll + 1, 2 * fewestPerPoll},
-			{"many short polls", 100, rules.longestPoll / 2, PerPoll, PerPoll},
+			{"many short polls", 100, rules.longestPoll / 2, most, most},
 		} {
 			if got := v.quota(priority, step.polls, step.each); got < step.least || got > step.most {
 				t.Errorf("after %s, %d of %v start", step.after, got, priority)
@@ -85,16 +99,50 @@ func TestEachPrioritysQuotaFollowsTheLengthOfPolls(t *testing.T) {
 
 func TestALowerPrioritysQuotaShrinksFirst(t *testing.T) {
 	for lower := object.Normal; lower <= object.Low; lower++ {
-		v := &visitors{t: t}
-		if higher, got := v.quota(lower-1, 100, doorRules[lower-1].longestPoll), v.quota(lower, 0, 0); higher != PerPoll || got != fewestPerPoll {
+		v := &visitors{t: t, now: time.Hour, rush: true}
+		if higher, got := v.quota(lower-1, 100, doorRules[lower-1].longestPoll), v.quota(lower, 0, 0); higher != int(doorRules[lower-1].most) || got != fewestPerPoll {
 			t.Errorf("%d of %v start beside %d of %v", got, lower, higher, lower-1)
 		}
 	}
 }
 
+// A proxy is 80% busy with the shop's mix, and a collection takes half of its core for 400 ms.
+// A read costs 35 µs whether it is refused or not, and 20 more if not. A write costs 175 more.
+func TestAStallOfABusyProxyRefusesNobody(t *testing.T) {
+	const perSecond, exchange = 7300, 35 * time.Microsecond
+	mix := [...]float64{object.High: 0.1, object.Normal: 0.25, object.Low: 0.65}
+	work := [...]time.Duration{object.High: 175 * time.Microsecond, object.Normal: 175 * time.Microsecond, object.Low: 20 * time.Microsecond}
+	v := &visitors{t: t}
+	var priorities []object.Priority
+	var came [len(mix)]int
+	for v.now < 10*time.Second {
+		var took time.Duration
+		for i, share := range mix {
+			count := int(share*perSecond*v.now.Seconds()) - came[i]
+			came[i] += count
+			priorities = append(priorities, slices.Repeat([]object.Priority{object.Priority(i)}, count)...)
+			v.arrive(object.Priority(i), count)
+			took += time.Duration(count) * exchange
+		}
+		for _, request := range v.started {
+			took += work[priorities[request]]
+		}
+		if v.now > 2*time.Second && v.now < 2400*time.Millisecond {
+			took *= 2
+		}
+		v.poll(max(took, 24*time.Millisecond))
+		if len(v.refused) > 0 {
+			t.Fatalf("%d were refused after %v", len(v.refused), v.now)
+		}
+	}
+	if v.doorway.KeepsWaiting() {
+		t.Error("the backlog has not drained")
+	}
+}
+
 func TestAPollHasABoundedNumberOfRefusalsAndTheNewestComeFirst(t *testing.T) {
 	v := &visitors{t: t}
-	v.arrive(object.Low, 2*PerPoll+3*refusalsPerPoll)
+	v.arrive(object.Low, 2*lowPerPoll+3*refusalsPerPoll)
 	newest := len(v.told) - 1
 	for took := DoorPatience; slices.Contains(v.told, false); took = 0 {
 		if !v.doorway.WantsPoll() {
@@ -117,7 +165,7 @@ func TestAPollHasABoundedNumberOfRefusalsAndTheNewestComeFirst(t *testing.T) {
 func TestInARushThoseWhoWouldWaitInVainAreRefusedAtOnce(t *testing.T) {
 	v := &visitors{t: t}
 	for range 2 * pollMemory {
-		v.arrive(object.Low, PerPoll+1)
+		v.arrive(object.Low, lowPerPoll+1)
 		v.poll(DoorPatience)
 	}
 	v.poll(0)
@@ -158,7 +206,7 @@ func TestEverybodyAtADoorwayIsToldOnce(t *testing.T) {
 
 func TestOpeningADoorwayTellsThoseWhoseRefusalsWereHeldBack(t *testing.T) {
 	v := &visitors{t: t}
-	v.arrive(object.Low, 2*PerPoll+2*refusalsPerPoll)
+	v.arrive(object.Low, 2*lowPerPoll+2*refusalsPerPoll)
 	v.poll(DoorPatience)
 	v.arrive(object.High, 2*PerPoll)
 	v.doorway.Open(v.tell)

@@ -15,7 +15,7 @@ func (d *Door) Fill() {
 	defer d.mu.Unlock()
 	d.armed = true
 	for i := range d.doorway.entrances {
-		d.doorway.entrances[i].started = PerPoll
+		d.doorway.entrances[i].started = int(doorRules[i].most)
 	}
 }
 
