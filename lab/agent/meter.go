@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -106,11 +107,26 @@ func (m *meter) count(pid int, metrics string) {
 		api.MetricWANBytes: &m.cost.WANBytes, api.MetricMoves: &m.cost.Moves, api.MetricVisits: &m.cost.Visits,
 		api.MetricMigrations: &m.cost.Migrations, api.MetricElections: &m.cost.Elections, api.MetricHandovers: &m.cost.Handovers,
 	} {
-		if now := sumOf(metrics, name); now > m.counters[name] {
-			*total += now - m.counters[name]
-			m.counters[name] = now
+		*total += m.advance(name, sumOf(metrics, name))
+	}
+	for _, found := range refusalLine.FindAllStringSubmatch(metrics, -1) {
+		if more := m.advance(found[1], sumOf(found[0], api.MetricRefusals)); more > 0 {
+			if m.cost.Refusals == nil {
+				m.cost.Refusals = map[string]float64{}
+			}
+			m.cost.Refusals[found[2]] += more
 		}
 	}
+}
+
+// refusalLine finds a series' name with its labels, and its reason.
+var refusalLine = regexp.MustCompile(`(` + api.MetricRefusals + `\{.*reason="(\w+)".*\}) .*`)
+
+// advance returns how much a counter has grown.
+func (m *meter) advance(name string, now float64) float64 {
+	more := max(now-m.counters[name], 0)
+	m.counters[name] += more
+	return more
 }
 
 // sumOf adds up a metric, over all its labels, in Prometheus's text format.

@@ -4,7 +4,9 @@ package capacity
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,16 +83,27 @@ type Step struct {
 	Late          report.Figure `json:"generator_late_share"`
 	CheckoutP99Ms report.Figure `json:"checkout_p99_ms"`
 	Held          bool          `json:"held"`
+	// CheckoutsPerS shows what an overload does to the work that matters most.
+	CheckoutsPerS report.Figure `json:"checkouts_per_s"`
+	// CoresUsed is by server, and Refusals by reason. Only Fletch tells those.
+	CoresUsed map[string]report.Figure `json:"cores_used"`
+	Refusals  map[string]float64       `json:"refusals"`
 }
 
 // Heading goes above the lines of steps.
-const Heading = "offered   served  ops/core-s  busy  failed  checkout p99  sent late  stolen"
+const Heading = "offered   served  checkouts  ops/core-s  busy  failed  checkout p99  sent late  stolen  each server, % of a core"
 
 func (s *Step) String() string {
-	line := fmt.Sprintf("%7.0f %8.0f %11.0f %4.0f%% %6.1f%% %10.0f ms %9.1f%% %6.0f%%",
-		s.Rate, s.ServedPerS, s.OpsPerCoreS, 100*s.Busy, 100*s.Failed, s.CheckoutP99Ms, 100*s.Late, 100*s.Stolen)
+	line := fmt.Sprintf("%7.0f %8.0f %10.0f %11.0f %4.0f%% %6.1f%% %10.0f ms %9.1f%% %6.0f%% ",
+		s.Rate, s.ServedPerS, s.CheckoutsPerS, s.OpsPerCoreS, 100*s.Busy, 100*s.Failed, s.CheckoutP99Ms, 100*s.Late, 100*s.Stolen)
+	for _, server := range slices.Sorted(maps.Keys(s.CoresUsed)) {
+		line += fmt.Sprintf(" %2.0f", 100*s.CoresUsed[server])
+	}
 	if !s.Held {
 		line += "  did not hold"
+	}
+	for _, reason := range slices.Sorted(maps.Keys(s.Refusals)) {
+		line += fmt.Sprintf("  %s=%.0f", reason, s.Refusals[reason])
 	}
 	return line
 }
@@ -119,7 +132,12 @@ func (s *Search) Note(r runner.Reading) (step *Step, over bool) {
 func (s *Search) judge(r *runner.Reading) *Step {
 	var used time.Duration
 	var stolen float64
+	cores, refusals := map[string]report.Figure{}, map[string]float64{}
 	for _, cost := range r.Costs {
+		cores[cost.Proxy] += report.Figure(cost.CPU.Seconds() / stepSeconds)
+		for reason, count := range cost.Refusals {
+			refusals[reason] += count
+		}
 		used += cost.CPU
 		stolen = max(stolen, cost.Stolen)
 	}
@@ -128,7 +146,8 @@ func (s *Search) judge(r *runner.Reading) *Step {
 		Rate: s.Stairs.Phases[r.Phase].Rate, ServedPerS: report.Figure(served / stepSeconds), OpsPerCoreS: report.Figure(served / used.Seconds()),
 		Busy: report.Figure(used.Seconds() / stepSeconds / float64(s.Cores)), Stolen: report.Figure(stolen),
 		Failed: report.Figure(float64(r.Failed) / (served + float64(r.Failed))), Late: report.Figure(float64(r.Late) / served),
-		CheckoutP99Ms: report.Figure(r.Checkouts.P99Ms()),
+		CheckoutP99Ms: report.Figure(r.Checkouts.P99Ms()), CheckoutsPerS: report.Figure(r.Checkouts.Count()) / stepSeconds,
+		CoresUsed: cores, Refusals: refusals,
 	}
 	step.Held = served >= leastServed*float64(r.Offered) && step.Failed <= mostFailed && step.CheckoutP99Ms <= longestP99Ms
 	return step

@@ -71,12 +71,17 @@ func (h *Histogram) add(wait report.Micros) {
 	h[min(int(bucket), len(h)-1)]++
 }
 
-// P99Ms is a bound on the 99th percentile, at most 9% above it.
-func (h *Histogram) P99Ms() float64 {
-	var total, above int64
+// Count is the number of waits.
+func (h *Histogram) Count() (total int64) {
 	for _, n := range h {
 		total += n
 	}
+	return total
+}
+
+// P99Ms is a bound on the 99th percentile, at most 9% above it.
+func (h *Histogram) P99Ms() float64 {
+	total, above := h.Count(), int64(0)
 	for i := len(h) - 1; i >= 0; i-- {
 		above += h[i]
 		if above > total/100 {

@@ -225,6 +225,8 @@ type Cost struct {
 	CoreSeconds float64
 	// Stolen is the share of the time wanted by the proxy's machine that its host gave to others.
 	Stolen float64
+	// Refusals counts the operations that it answered with 429 or 503, by reason.
+	Refusals map[string]float64
 }
 
 // Charge adds to a phase what it cost the proxies.

@@ -11,6 +11,7 @@ const (
 	MetricResends    = "fletch_resends_total"
 	MetricElections  = "fletch_elections_total"
 	MetricJWTChecks  = "fletch_jwt_checks_total"
+	MetricRefusals   = "fletch_refusals_total"
 	MetricHandovers  = "fletch_handovers_total"
 
 	MetricReady           = "fletch_ready"

@@ -81,7 +81,7 @@ type refusalCount struct {
 
 func newRefusalMeter(registry prometheus.Registerer) *refusalMeter {
 	counters := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
-		Name: "fletch_refusals_total", Help: "Reads and writes that got 429 or 503 here, by reason and priority.",
+		Name: MetricRefusals, Help: "Reads and writes that got 429 or 503 here, by reason and priority.",
 	}, []string{"reason", "priority"})
 	m := &refusalMeter{counts: map[refusalKind]*refusalCount{}, since: time.Now()}
 	for _, reason := range reasons {
