@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +20,45 @@ func (h *harness) regular(t *testing.T) *wire {
 	w := h.dial(t)
 	h.expect(w.say(head("GET /v1/objects/none")).reply(), 404, "no object")
 	return w
+}
+
+// keepAtDoor has every request wait there for a moment, until a channel is closed.
+func (h *harness) keepAtDoor(until <-chan struct{}) {
+	h.server.door.Fill()
+	go func() {
+		for {
+			select {
+			case <-until:
+				return
+			case <-time.After(time.Millisecond):
+				h.server.door.TellFirst(admit.Verdict{})
+			}
+		}
+	}()
+}
+
+func TestRequestsWaitAtTheDoorWithoutHandsOfTheCrew(t *testing.T) {
+	h := start(t, Config{})
+	wires := make([]*wire, 100)
+	for i := range wires {
+		wires[i] = h.regular(t)
+	}
+	h.server.door.Fill()
+	for i, w := range wires {
+		w.say(withBody(fmt.Sprint("PUT /v1/objects/k", i), "1"))
+		eventually(t, "it waits", func() bool { return h.server.door.Waiting() == i+1 })
+	}
+	stacks := make([]byte, 4<<20)
+	if held := strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "(*post).read"); held >= len(wires)/2 {
+		t.Errorf("%d of them hold a goroutine", held)
+	}
+	for i, w := range wires {
+		h.server.door.TellFirst(admit.Verdict{Refused: i%2 == 1})
+		h.expect(w.reply(), []int{200, 429}[i%2], "")
+	}
+	h.expect(wires[0].say(head("GET /v1/objects/k0", "Fletch-Timeout: 20ms")).reply(), 429, admit.DoorFull)
+	h.server.door.Close() // which tells that one again
+	h.expect(wires[0].say(head("GET /v1/objects/k1")).reply(), 404, "")
 }
 
 func withBody(line, body string, headers ...string) string {
@@ -64,22 +104,27 @@ func TestTheCrewAnswersAsTheServerDoes(t *testing.T) {
 		{"nonsense\r\n\r\n", false},
 	} {
 		for _, fail := range []object.Status{object.Succeeded, object.Overloaded, object.TimedOut} {
-			var answers [2]string
+			var answers [3]string // by the server, by the crew, and by the crew after a wait at the door
 			for crewed := range answers {
 				h := start(t, Config{Limits: Limits{Park: 20 * time.Millisecond}})
 				h.send("PUT /v1/objects/a", "1")
-				w := []func(*testing.T) *wire{h.dial, h.regular}[crewed](t)
+				w := []func(*testing.T) *wire{h.dial, h.regular, h.regular}[crewed](t)
+				answered := make(chan struct{})
+				if crewed == 2 {
+					h.keepAtDoor(answered)
+				}
 				h.play(script{fail: fail})
 				must(t, w.say(c.request).Conn.(*net.TCPConn).CloseWrite())
 				answer, err := io.ReadAll(w.reader)
+				close(answered)
 				must(t, err)
 				answers[crewed] = varying.ReplaceAllString(string(answer), "~")
-				if started := h.started.Load() > 0; started != (c.started && crewed == 1) {
+				if started := h.started.Load() > 0; started != (c.started && crewed > 0) {
 					t.Errorf("%.200q: started is %v", c.request, started)
 				}
 			}
-			if answers[0] != answers[1] {
-				t.Errorf("%.200q: the server says\n%s\nand the crew\n%s", c.request, answers[0], answers[1])
+			if answers[0] != answers[1] || answers[0] != answers[2] {
+				t.Errorf("%.200q: the server says\n%s\nand the crew\n%s\nand after a wait\n%s", c.request, answers[0], answers[1], answers[2])
 			}
 		}
 	}

@@ -52,6 +52,7 @@ func onDoorstep(t *testing.T, test func(*testing.T, *doorstep)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &doorstep{t: t, started: map[object.Caller]int{}}
 		l.door.alarm, l.door.core = &l.alarm, rounds(func() {})
+		l.door.made = time.Now()
 		defer l.door.Close()
 		test(t, l)
 	})
@@ -166,7 +167,7 @@ func TestAClosedDoorLetsEveryoneThrough(t *testing.T) {
 }
 
 func TestADoorsOwnAlarmKeepsItsLineMoving(t *testing.T) {
-	d := &Door{core: rounds(func() {})}
+	d := NewDoor(rounds(func() {}))
 	defer d.Close()
 	for range 10 * PerPoll {
 		d.Pass(admission.Claim{}, DefaultTimeout) // it would hang

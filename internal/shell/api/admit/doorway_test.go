@@ -130,7 +130,10 @@ func TestAStallOfABusyProxyRefusesNobody(t *testing.T) {
 		if v.now > 2*time.Second && v.now < 2400*time.Millisecond {
 			took *= 2
 		}
-		v.poll(max(took, 24*time.Millisecond))
+		if !v.doorway.KeepsWaiting() {
+			took = max(took, 24*time.Millisecond) // the gap
+		}
+		v.poll(took)
 		if len(v.refused) > 0 {
 			t.Fatalf("%d were refused after %v", len(v.refused), v.now)
 		}
