@@ -174,15 +174,19 @@ func newCollector(heap *pages) *collector {
 	go func() {
 		scan := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/live:bytes"}}
 		var left int64
+		borrowed := collectors
+		if cores == 1 { // a thread of its own would take half of that core, where Go takes a quarter
+			borrowed = 0
+		}
 		for range c.due {
 			c.begin(time.Now())
-			adjust(func() { processors.borrowed += collectors })
+			adjust(func() { processors.borrowed += borrowed })
 			runtime.GC()
 			metrics.Read(scan)
 			c.scanned.Store(scan[0].Value.Uint64())
 			live := int64(scan[1].Value.Uint64())
 			c.grown, left = live-left, live
-			adjust(func() { processors.borrowed -= collectors })
+			adjust(func() { processors.borrowed -= borrowed })
 			offer(c.tend)
 		}
 	}()
