@@ -52,7 +52,7 @@ const (
 	// That is at most rushedGrowth times the live heap. A small one is cheaper to collect than fresh memory is to touch.
 	rushedGrowth = 3
 	// A heap is steady while less than one part in steadyGrowth of its room survives.
-	steadyGrowth = 10
+	steadyGrowth = 5
 	// leastHeap is the least that the live heap is taken for, and the least room that it gets.
 	leastHeap = 8 << 20
 	// backstop is how many times its room the heap may grow before Go itself collects.
@@ -209,7 +209,9 @@ func (c *collector) begin(now time.Time) {
 		since /= rushedRoom
 	}
 	hadBusyRoom := c.rushed.Load() || c.pressed.Load() && !c.supply.lags()
-	c.rushed.Store(hadBusyRoom && since < frequent && !CrowdArriving.Load() && c.grown < int64(c.room(busyProfile, 0)/steadyGrowth))
+	steady := c.grown < int64(c.room(busyProfile, 0)/steadyGrowth) && !CrowdArriving.Load()
+	// A rushed heap has its memory already. A backlog makes it grow, just when more collections would hurt most.
+	c.rushed.Store(hadBusyRoom && since < frequent && (steady || c.rushed.Load()))
 	c.pressed.Store(since < frequent)
 	c.began = now
 }

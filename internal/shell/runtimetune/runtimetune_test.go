@@ -46,6 +46,10 @@ func TestFrequentCollectionsGetMoreRoomWithinTheLimit(t *testing.T) {
 		t.Errorf("near the limit there is room for %d bytes", got)
 	}
 	c.limit, c.grown = 2<<30, int64(rushedProfile.ample/4)
+	if c.begin(now); !c.rushed.Load() {
+		t.Error("a backlog takes a rushed heap's room away")
+	}
+	c.rushed.Store(false)
 	if c.begin(now); c.room(usualProfile, rushedProfile.ample/rushedGrowth) != busyProfile.ample {
 		t.Error("a heap that grows fast is rushed")
 	}
