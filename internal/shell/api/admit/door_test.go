@@ -88,20 +88,20 @@ const flood, modest object.Caller = 1, 2
 
 func TestOperationsStartAFewAtATimeBetweenPolls(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
-		l.arrive(flood, object.Normal, 4*normalPerPoll)
+		l.arrive(flood, object.Normal, 4*PerPoll)
 		l.arrive(modest, object.Normal, 3)
-		if l.started[flood] != normalPerPoll {
+		if l.started[flood] != PerPoll {
 			t.Errorf("%d started before the poller had its turn", l.started[flood])
 		}
 		l.poll(0)
-		if l.started[flood] != 2*normalPerPoll-3 || l.started[modest] != 3 {
+		if l.started[flood] != 2*PerPoll-3 || l.started[modest] != 3 {
 			t.Errorf("after one poll, %d of the flood and %d of the others have started", l.started[flood], l.started[modest])
 		}
 		l.poll(2 * DoorPatience)
-		if left := 4*normalPerPoll - l.started[flood]; left < normalPerPoll || len(l.retryAfters) != left {
+		if left := 4*PerPoll - l.started[flood]; left < PerPoll || len(l.retryAfters) != left {
 			t.Errorf("%d of the %d that had waited too long were refused", len(l.retryAfters), left)
 		}
-		if slices.Sort(l.retryAfters); len(slices.Compact(l.retryAfters)) < normalPerPoll {
+		if slices.Sort(l.retryAfters); len(slices.Compact(l.retryAfters)) < PerPoll {
 			t.Errorf("they are asked back after %v", l.retryAfters)
 		}
 	})
@@ -109,18 +109,18 @@ func TestOperationsStartAFewAtATimeBetweenPolls(t *testing.T) {
 
 func TestBuyersPassBrowsersAtTheDoor(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
-		l.arrive(flood, object.Low, 3*lowPerPoll)
+		l.arrive(flood, object.Low, 3*PerPoll)
 		l.arrive(modest, object.High, PerPoll)
 		if l.started[modest] != PerPoll {
 			t.Errorf("%d buyers have started while browsers wait", l.started[modest])
 		}
 		for range 2 { // each halves the quota of browsers
-			l.arrive(flood, object.Low, lowPerPoll)
+			l.arrive(flood, object.Low, PerPoll)
 			l.arrive(modest, object.High, PerPoll)
 			clear(l.started)
 			l.poll(100 * time.Millisecond)
 		}
-		if browsers := l.started[flood]; browsers == 0 || browsers > lowPerPoll/4 || l.started[modest] != PerPoll {
+		if browsers := l.started[flood]; browsers == 0 || browsers > PerPoll/4 || l.started[modest] != PerPoll {
 			t.Errorf("%d browsers have started beside %d buyers", browsers, l.started[modest])
 		}
 	})
@@ -130,7 +130,7 @@ func TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrItsTimeIsUp(t *testing.T) {
 	for busyFor, want := range map[time.Duration]error{2 * DoorPatience: nil, DefaultTimeout * 3 / 4: nil, longestInLine + 2*DefaultTimeout: ErrNoRoom} {
 		onDoorstep(t, func(t *testing.T, l *doorstep) {
 			lobby, ended := newLobby(1000), make(chan error, 2*PerPoll)
-			l.arrive(flood, object.Normal, 2*normalPerPoll)
+			l.arrive(flood, object.Normal, 2*PerPoll)
 			for range cap(ended) {
 				go func() {
 					ended <- lobby.Enter(&Connection{Socket: Socket{Account: Account{Credit: HandshakeCost}}}, &l.door)
@@ -157,10 +157,10 @@ func TestAHandshakeWaitsAtTheDoorUntilThereIsRoomOrItsTimeIsUp(t *testing.T) {
 
 func TestAClosedDoorLetsEveryoneThrough(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
-		l.arrive(flood, object.Low, 3*lowPerPoll)
+		l.arrive(flood, object.Low, 3*PerPoll)
 		l.door.Close()
-		l.arrive(flood, object.Low, 3*lowPerPoll)
-		if l.started[flood] != 6*lowPerPoll {
+		l.arrive(flood, object.Low, 3*PerPoll)
+		if l.started[flood] != 6*PerPoll {
 			t.Errorf("%d have started", l.started[flood])
 		}
 	})
@@ -201,15 +201,15 @@ func (c restingCore) Hurry()      { c <- struct{}{} }
 func TestTheCoreRestsUntilSomebodyWaitsAndThatShrinksNoQuota(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
 		l.door.core = make(restingCore, 1)
-		l.arrive(flood, object.Low, lowPerPoll)
+		l.arrive(flood, object.Low, PerPoll)
 		polled := make(chan bool, 1)
 		go func() { l.door.rang(); polled <- true }()
 		if time.Sleep(time.Second); len(polled) > 0 {
 			t.Fatal("the core was hurried, though nobody waited")
 		}
 		l.arrive(modest, object.Low, 1)
-		l.arrive(modest, object.Low, lowPerPoll-1)
-		if l.started[modest] != lowPerPoll {
+		l.arrive(modest, object.Low, PerPoll-1)
+		if l.started[modest] != PerPoll {
 			t.Errorf("%d have started after the rest", l.started[modest])
 		}
 	})
@@ -221,7 +221,7 @@ func TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
 		const timeout, round = 200 * time.Millisecond, 5 * time.Second
 		l.door.core = rounds(func() { time.Sleep(round) })
-		l.arrive(flood, object.Normal, normalPerPoll)
+		l.arrive(flood, object.Normal, PerPoll)
 		go l.door.rang()
 		began := time.Now()
 		l.door.Pass(admission.Claim{Priority: object.Normal, Caller: modest, Cost: admission.WriteCost}, timeout)
@@ -236,8 +236,8 @@ func TestALongRoundKeepsNobodyAtTheDoorPastHerTimeout(t *testing.T) {
 func TestACoresRestPaysForRequestsBeyondTheQuota(t *testing.T) {
 	onDoorstep(t, func(t *testing.T, l *doorstep) {
 		l.door.core = &sleeper{func() {}, 100 * leastCost}
-		l.arrive(flood, object.Low, 4*lowPerPoll)
-		if l.started[flood] != 100+lowPerPoll {
+		l.arrive(flood, object.Low, 4*PerPoll)
+		if l.started[flood] != 100+PerPoll {
 			t.Errorf("%d have started", l.started[flood])
 		}
 	})

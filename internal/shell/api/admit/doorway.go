@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// PerPoll is the most operations of high priority that may start between two polls. Lower ones are more, and cheaper.
-	// Together they must make batches as large as a busy proxy's gap does, or a proxy at which anybody waits would get less done.
-	PerPoll, normalPerPoll, lowPerPoll = 64, 128, 256
-	// fewestPerPoll is the least that any quota shrinks to.
+	// PerPoll is how many operations of one priority may at first start between two polls, and fewestPerPoll the least.
+	PerPoll       = 64
 	fewestPerPoll = 4
 	// A quota is at most halved by one long poll, and grows by a tenth after a short one.
 	deepestCut, fastestGrowth = 0.5, 1.1
@@ -26,7 +24,8 @@ const (
 // doorRules says how each priority fares at the door. A checkout waits for about ten polls, at several proxies. Very short
 // polls would make small batches, and so cost more for each operation.
 var doorRules = [len(object.Priorities)]struct {
-	// most is its largest quota.
+	// most is its largest quota. Together those must make batches as large as a busy
+	// proxy's gap does, or a proxy would get less done as soon as anybody waits.
 	most float64
 	// longestPoll is the length of a poll beyond which its quota shrinks in a rush.
 	longestPoll time.Duration
@@ -34,8 +33,8 @@ var doorRules = [len(object.Priorities)]struct {
 	inRush time.Duration
 }{
 	object.High:   {PerPoll, time.Hour, DoorPatience},
-	object.Normal: {normalPerPoll, 50 * time.Millisecond, admission.Target},
-	object.Low:    {lowPerPoll, 20 * time.Millisecond, admission.Target},
+	object.Normal: {2 * PerPoll, 50 * time.Millisecond, admission.Target},
+	object.Low:    {5 * PerPoll, 20 * time.Millisecond, admission.Target},
 }
 
 // Verdict is what becomes of a request at the door.
@@ -71,11 +70,18 @@ type entrance[T any] struct {
 	line     admission.Line[T]
 	lastTurn admission.LastTurn
 	started  int     // since the last poll
-	withheld float64 // of its largest quota
+	added    float64 // to PerPoll, for its quota; it may be negative
 }
 
-func (d *Doorway[T]) quota(priority object.Priority) float64 {
-	return doorRules[priority].most - d.entrances[priority].withheld
+func (e *entrance[T]) quota() float64 { return PerPoll + e.added }
+
+// adapt moves the quota toward polls of the longest length. Only a backlog shows whether there is time for more than PerPoll.
+func (e *entrance[T]) adapt(took, longest time.Duration, most float64) {
+	if e.line.Len() == 0 || took == 0 {
+		most = max(e.quota(), PerPoll)
+	}
+	change := min(max(float64(longest)/float64(max(took, 1)), deepestCut), fastestGrowth)
+	e.added = min(max(e.quota()*change, fewestPerPoll), most) - PerPoll
 }
 
 func (d *Doorway[T]) inRush(now time.Duration) bool {
@@ -90,7 +96,7 @@ func (d *Doorway[T]) inRush(now time.Duration) bool {
 // Enters starts a request, if there is room for it in this poll.
 func (d *Doorway[T]) Enters(priority object.Priority, now time.Duration) bool {
 	e := &d.entrances[priority]
-	if float64(e.started) >= d.quota(priority) {
+	if float64(e.started) >= e.quota() {
 		return false
 	}
 	e.started++
@@ -103,7 +109,7 @@ func (d *Doorway[T]) Enters(priority object.Priority, now time.Duration) bool {
 func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Duration, tell func(T, Verdict)) {
 	e, rules := &d.entrances[claim.Priority], doorRules[claim.Priority]
 	w := admission.Waiter[T]{Claim: claim, Since: now, Deadline: now + timeout/2, Request: request}
-	if gap := time.Duration(float64(d.poll) / d.quota(claim.Priority)); e.line.TurnsAway(claim, rules.inRush, gap, now) {
+	if gap := time.Duration(float64(d.poll) / e.quota()); e.line.TurnsAway(claim, rules.inRush, gap, now) {
 		d.untold = append(d.untold, w)
 		d.refuse(now, tell)
 	} else {
@@ -114,7 +120,7 @@ func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Du
 // WantsPoll reports whether half of some quota is used. It is whenever anybody waits.
 func (d *Doorway[T]) WantsPoll() bool {
 	for i := range d.entrances {
-		if float64(2*d.entrances[i].started) >= d.quota(object.Priority(i)) {
+		if e := &d.entrances[i]; float64(2*e.started) >= e.quota() {
 			return true
 		}
 	}
@@ -139,8 +145,7 @@ func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 		if !d.inRush(now) {
 			longest = max(longest, doorRules[object.Normal].longestPoll)
 		}
-		change := min(max(float64(longest)/float64(max(took, 1)), deepestCut), fastestGrowth)
-		e.withheld = rules.most - min(max(d.quota(object.Priority(i))*change, fewestPerPoll), rules.most)
+		e.adapt(took, longest, rules.most)
 		e.started = 0
 		for e.line.Len() > 0 && d.Enters(object.Priority(i), now) {
 			tell(e.line.Next().Request, Verdict{})

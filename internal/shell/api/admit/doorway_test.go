@@ -68,7 +68,7 @@ func (v *visitors) quota(priority object.Priority, polls int, each time.Duration
 		}
 		v.poll(each)
 	}
-	for count <= lowPerPoll && v.doorway.Enters(priority, v.now) {
+	for count <= PerPoll && v.doorway.Enters(priority, v.now) {
 		count++
 	}
 	return count
@@ -77,18 +77,17 @@ func (v *visitors) quota(priority object.Priority, polls int, each time.Duration
 func TestEachPrioritysQuotaFollowsTheLengthOfPolls(t *testing.T) {
 	for i, rules := range doorRules {
 		priority, v := object.Priority(i), &visitors{t: t, now: time.Hour, rush: true}
-		most := int(rules.most)
 		for _, step := range []struct {
 			after       string
 			polls       int
 			each        time.Duration
 			least, most int
 		}{
-			{"polls that are just short enough", 100, rules.longestPoll, most, most},
-			{"one very long poll", 1, 100 * rules.longestPoll, most / 2, most / 2},
+			{"polls that are just short enough", 100, rules.longestPoll, PerPoll, PerPoll},
+			{"one very long poll", 1, 100 * rules.longestPoll, PerPoll * deepestCut, PerPoll * deepestCut},
 			{"many that are a little too long", 100, rules.longestPoll * 5 / 4, fewestPerPoll, fewestPerPoll},
 			{"one short poll", 1, 0, fewestPerPoll + 1, 2 * fewestPerPoll},
-			{"many short polls", 100, rules.longestPoll / 2, most, most},
+			{"many short polls", 100, rules.longestPoll / 2, PerPoll, PerPoll},
 		} {
 			if got := v.quota(priority, step.polls, step.each); got < step.least || got > step.most {
 				t.Errorf("after %s, %d of %v start", step.after, got, priority)
@@ -100,8 +99,21 @@ func TestEachPrioritysQuotaFollowsTheLengthOfPolls(t *testing.T) {
 func TestALowerPrioritysQuotaShrinksFirst(t *testing.T) {
 	for lower := object.Normal; lower <= object.Low; lower++ {
 		v := &visitors{t: t, now: time.Hour, rush: true}
-		if higher, got := v.quota(lower-1, 100, doorRules[lower-1].longestPoll), v.quota(lower, 0, 0); higher != int(doorRules[lower-1].most) || got != fewestPerPoll {
+		if higher, got := v.quota(lower-1, 100, doorRules[lower-1].longestPoll), v.quota(lower, 0, 0); higher != PerPoll || got != fewestPerPoll {
 			t.Errorf("%d of %v start beside %d of %v", got, lower, higher, lower-1)
+		}
+	}
+}
+
+func TestABacklogWithShortPollsEarnsLargerQuotas(t *testing.T) {
+	for i, rules := range doorRules {
+		v := &visitors{t: t}
+		for range 30 {
+			v.arrive(object.Priority(i), 2*int(rules.most))
+			v.poll(time.Millisecond)
+		}
+		if len(v.started) != int(rules.most) {
+			t.Errorf("%d of %v start in a poll", len(v.started), object.Priority(i))
 		}
 	}
 }
@@ -145,7 +157,7 @@ func TestAStallOfABusyProxyRefusesNobody(t *testing.T) {
 
 func TestAPollHasABoundedNumberOfRefusalsAndTheNewestComeFirst(t *testing.T) {
 	v := &visitors{t: t}
-	v.arrive(object.Low, 2*lowPerPoll+3*refusalsPerPoll)
+	v.arrive(object.Low, 2*PerPoll+3*refusalsPerPoll)
 	newest := len(v.told) - 1
 	for took := DoorPatience; slices.Contains(v.told, false); took = 0 {
 		if !v.doorway.WantsPoll() {
@@ -168,7 +180,7 @@ func TestAPollHasABoundedNumberOfRefusalsAndTheNewestComeFirst(t *testing.T) {
 func TestInARushThoseWhoWouldWaitInVainAreRefusedAtOnce(t *testing.T) {
 	v := &visitors{t: t}
 	for range 2 * pollMemory {
-		v.arrive(object.Low, lowPerPoll+1)
+		v.arrive(object.Low, PerPoll+1)
 		v.poll(DoorPatience)
 	}
 	v.poll(0)
@@ -209,7 +221,7 @@ func TestEverybodyAtADoorwayIsToldOnce(t *testing.T) {
 
 func TestOpeningADoorwayTellsThoseWhoseRefusalsWereHeldBack(t *testing.T) {
 	v := &visitors{t: t}
-	v.arrive(object.Low, 2*lowPerPoll+2*refusalsPerPoll)
+	v.arrive(object.Low, 2*PerPoll+2*refusalsPerPoll)
 	v.poll(DoorPatience)
 	v.arrive(object.High, 2*PerPoll)
 	v.doorway.Open(v.tell)
