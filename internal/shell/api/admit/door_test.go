@@ -118,7 +118,7 @@ func TestBuyersPassBrowsersAtTheDoor(t *testing.T) {
 			l.arrive(flood, object.Low, PerPoll)
 			l.arrive(modest, object.High, PerPoll)
 			clear(l.started)
-			l.poll(100 * time.Millisecond)
+			l.poll(60 * time.Millisecond)
 		}
 		if browsers := l.started[flood]; browsers == 0 || browsers > PerPoll/4 || l.started[modest] != PerPoll {
 			t.Errorf("%d browsers have started beside %d buyers", browsers, l.started[modest])

@@ -34,7 +34,7 @@ var doorRules = [len(object.Priorities)]struct {
 }{
 	object.High:   {PerPoll, time.Hour, DoorPatience},
 	object.Normal: {2 * PerPoll, 50 * time.Millisecond, admission.Target},
-	object.Low:    {5 * PerPoll, 20 * time.Millisecond, admission.Target},
+	object.Low:    {5 * PerPoll, 30 * time.Millisecond, admission.Target},
 }
 
 // Verdict is what becomes of a request at the door.
@@ -142,8 +142,8 @@ func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 	d.poll += (took - d.poll) / pollMemory
 	for i, rules := range doorRules {
 		e, longest := &d.entrances[i], rules.longestPoll
-		if !d.inRush(now) {
-			longest = max(longest, doorRules[object.Normal].longestPoll)
+		if object.Priority(i) == object.Normal && !d.inRush(now) {
+			longest = doorRules[object.Low].longestPoll
 		}
 		e.adapt(took, longest, rules.most)
 		e.started = 0
