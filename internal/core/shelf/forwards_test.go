@@ -11,7 +11,7 @@ import (
 )
 
 func TestForwardsAreOneOrderedMapHoweverManyTheyAre(t *testing.T) {
-	var f Forwards
+	f := &New(1).Forwards
 	model, random := map[object.Key]object.Place{}, rand.New(rand.NewPCG(1, 2))
 	for _, setShare := range []float64{0.9, 0.5, 0.02} {
 		for n := range 4 * hashedForwards {
@@ -43,7 +43,7 @@ func TestForwardsAreOneOrderedMapHoweverManyTheyAre(t *testing.T) {
 
 // A visit drops its cart's forward and makes another. The keys lie all over the heap, as they came in messages.
 func BenchmarkForwardsOfVisits(b *testing.B) {
-	var f Forwards
+	f := &New(1).Forwards
 	keys := make([]object.Key, 200_000)
 	for i, n := range rand.Perm(len(keys)) {
 		name := "cart/" + strconv.Itoa(n) + "@frankfurt"

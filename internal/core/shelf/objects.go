@@ -2,7 +2,6 @@ package shelf
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -15,12 +14,12 @@ import (
 // Whether an object is packed shows in no result. Each replica decides that for itself, in Pack.
 //
 // Invariants:
-//   - An object is either in packed or in unpacked.
-//   - ring has the same as unpacked, and ring[u.slot] is u.
+//   - An object is either in packed or in ring.
+//   - ring[u.at] is u, and index has u's cell.
 //   - Visitors and the carriers of follow-ups are never packed.
 type Objects struct {
-	packed   packedSet
-	unpacked map[object.Key]*unpacked
+	packed packedSet
+	index  *index
 	// Pack goes round the ring, as a clock's hand does.
 	ring []*unpacked
 	hand int
@@ -33,10 +32,10 @@ type Objects struct {
 }
 
 type unpacked struct {
-	object.Object
-	was  packed // what it was unpacked from, until it changes
-	slot int32
+	cell
 	laps int32 // how often the hand has passed it since its last use
+	object.Object
+	was packed // what it was unpacked from, until it changes
 }
 
 const (
@@ -56,15 +55,23 @@ const (
 	largestPacked = 16 << 10
 )
 
-func newObjects() *Objects {
-	return &Objects{unpacked: map[object.Key]*unpacked{}}
+func newObjects() *Objects { return &Objects{index: &index{}} }
+
+// find returns nil unless an object is here and unpacked.
+func (t *Objects) find(key object.Key) *unpacked {
+	for at := range t.index.candidates(hashOf(key, ofObject)) {
+		if u := t.ring[at]; u.Key == key {
+			return u
+		}
+	}
+	return nil
 }
 
 // Len counts the objects.
-func (t *Objects) Len() int { return t.packed.count + len(t.unpacked) }
+func (t *Objects) Len() int { return t.packed.count + len(t.ring) }
 
 // Has reports whether an object is here.
-func (t *Objects) Has(key object.Key) bool { return t.unpacked[key] != nil || t.packed.get(key) != "" }
+func (t *Objects) Has(key object.Key) bool { return t.find(key) != nil || t.packed.get(key) != "" }
 
 // Get returns an object, or nil if it is not here. The state's changes show in it until the next Pack.
 func (t *Objects) Get(key object.Key) *object.Object {
@@ -77,7 +84,7 @@ func (t *Objects) Get(key object.Key) *object.Object {
 // Peek is Get for a caller that looks at many objects once each. It leaves them packed, so later
 // changes may not show in the result.
 func (t *Objects) Peek(key object.Key) *object.Object {
-	if u := t.unpacked[key]; u != nil {
+	if u := t.find(key); u != nil {
 		return &u.Object
 	}
 	if p := t.packed.get(key); p != "" {
@@ -131,7 +138,7 @@ func clone(key object.Key) object.Key { return object.Key(strings.Clone(string(k
 
 // use unpacks an object if need be. It returns nil if there is none.
 func (t *Objects) use(key object.Key) *unpacked {
-	if u := t.unpacked[key]; u != nil {
+	if u := t.find(key); u != nil {
 		u.laps = 0
 		return u
 	}
@@ -154,12 +161,17 @@ func (t *Objects) edit(key object.Key) *object.Object {
 	return &u.Object
 }
 
-// add stores a copy of an object that is not here. The copy may be appended receipts to: see State.record.
+// add stores a copy of an object that is not here.
 func (t *Objects) add(o *object.Object) {
+	t.link(copyOf(o))
+	t.added++
+}
+
+// copyOf makes a copy that may be appended receipts to: see State.record.
+func copyOf(o *object.Object) *unpacked {
 	u := &unpacked{Object: *o}
 	u.Receipts = slices.Clip(u.Receipts)
-	t.link(u)
-	t.added++
+	return u
 }
 
 // remove takes away an object and returns it, or nil if it is not here.
@@ -173,19 +185,23 @@ func (t *Objects) remove(key object.Key) *object.Object {
 }
 
 func (t *Objects) link(u *unpacked) {
-	u.slot = int32(len(t.ring))
+	u.cell = cell{hashOf(u.Key, ofObject), int32(len(t.ring))}
 	t.ring = append(t.ring, u)
-	t.unpacked[u.Key] = u
+	t.index.add(u.cell)
 }
 
 // unlink puts the last of the ring in an object's place.
 func (t *Objects) unlink(u *unpacked) {
 	last := len(t.ring) - 1
-	t.ring[u.slot] = t.ring[last]
-	t.ring[u.slot].slot = u.slot
+	moved := t.ring[last]
+	t.index.remove(u.cell)
+	if moved != u {
+		t.index.move(moved.cell, u.at)
+		moved.at = u.at
+		t.ring[u.at] = moved
+	}
 	t.ring[last] = nil
 	t.ring = t.ring[:last]
-	delete(t.unpacked, u.Key)
 }
 
 // Crowded reports whether so many objects are unpacked that Pack must not be put off.
@@ -212,7 +228,6 @@ func (t *Objects) Pack() {
 	}
 	if tooRoomy(len(t.ring), cap(t.ring)) {
 		t.ring = append([]*unpacked(nil), t.ring...)
-		t.unpacked = maps.Collect(maps.All(t.unpacked))
 	}
 }
 
@@ -236,7 +251,7 @@ func (t *Objects) encode(u *unpacked) packed {
 	}
 	t.scratch, _ = u.MarshalMsg(t.scratch[:0])
 	if c := t.committed; c != nil {
-		if twin := c.unpacked[u.Key]; twin != nil {
+		if twin := c.find(u.Key); twin != nil {
 			c.pack(twin)
 		}
 		if p := c.packed.get(u.Key); string(p) == string(t.scratch) {
@@ -246,16 +261,13 @@ func (t *Objects) encode(u *unpacked) packed {
 	return packed(t.scratch)
 }
 
-// tooRoomy reports whether a map should be made anew. Go's maps never give back the room that a burst has needed.
-func tooRoomy(length, most int) bool { return most > 1024+4*length }
-
-// draft returns a copy that may change on its own.
-func (t *Objects) draft() *Objects {
-	draft := &Objects{packed: t.packed.clone(), unpacked: make(map[object.Key]*unpacked, len(t.ring)), committed: t}
-	for _, u := range t.ring {
-		draft.add(&u.Object)
+// draft returns a copy that may change on its own, given a copy of the index.
+func (t *Objects) draft(x *index) *Objects {
+	draft := &Objects{packed: t.packed.clone(), index: x, ring: make([]*unpacked, len(t.ring)), added: t.added, committed: t}
+	for i, u := range t.ring {
+		draft.ring[i] = copyOf(&u.Object)
+		draft.ring[i].cell = u.cell
 	}
-	draft.added = t.added
 	return draft
 }
 
