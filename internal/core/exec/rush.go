@@ -51,6 +51,19 @@ func (x *Executor) Swamped() bool {
 // NearlySwamped stays true through the dip of a failover.
 func (x *Executor) NearlySwamped() bool { return x.shelf.rushesWith(SwampedFrom / 2) }
 
+// SwampedFromAfar reports whether other regions send most of a swamped shelf's operations. Its own clients are then few,
+// and its neighbours have little part in the rush.
+func (x *Executor) SwampedFromAfar() bool {
+	stats, now := x.shelf.Stats, x.shelf.Env.Now
+	return x.Swamped() && 2*stats.RemoteRate(now) > stats.Load(now)
+}
+
+// InLargeRush reports whether the shelf's hot objects get more requests than the clients of one proxy could make.
+func (x *Executor) InLargeRush() bool {
+	demand, _ := x.shelf.Stats.HotDemand(x.shelf.Env.Now)
+	return int(demand) >= x.shelf.Env.Scale.Of(3*rushFrom) && x.shelf.rush() != nil
+}
+
 func (s *Shelf) rushesWith(operations int) bool {
 	return s.rush() != nil && int(s.Stats.Load(s.Env.Now)) >= s.Env.Scale.Of(operations)
 }
