@@ -28,6 +28,7 @@ type puppet struct {
 	synced    atomic.Uint64
 	wake, gap time.Duration
 	woken     chan struct{}
+	swamped   bool
 }
 
 func (p *puppet) Begin(now node.Clock) {
@@ -38,7 +39,9 @@ func (p *puppet) Begin(now node.Clock) {
 }
 func (p *puppet) Receive(object.ProxyID, wire.Message) { p.received++ }
 func (p *puppet) Synced(serial uint64)                 { p.synced.Store(serial) }
-func (p *puppet) Finish() *node.Output                 { return &node.Output{Wake: p.wake, Gap: p.gap} }
+func (p *puppet) Finish() *node.Output {
+	return &node.Output{Wake: p.wake, Gap: p.gap, Swamped: p.swamped}
+}
 
 func startLoop(t *testing.T) (*loop, *puppet) {
 	p := &puppet{wake: math.MaxInt64, woken: make(chan struct{}, 1)}
