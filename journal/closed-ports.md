@@ -84,7 +84,7 @@ The election of the first row was a lucky one: a handover takes 1.5 s to come ab
 
 **The surge's elections are not cured.** That load is far beyond those proxies: rounds took up to 0.8 s, and under a tenth was answered. The few campaigns that we traced followed over a second of silence at the longest beat, so short beats are probably not their cause.
 
-**Stolen time is not noticed on real hosts.** On 400 real proxies, some machines lost 35 to 45% to their hosts, and none called itself starved. A guest probably counts that time as running or queued, which is excused as load.
+**Stolen time is not noticed on real hosts.** On 400 real proxies, some machines lost 35 to 45% to their hosts, and none called itself starved. A guest probably counts that time as running or queued, which is excused as load. That is [now judged](stolen-time.md).
 
 ## Faults that other timing brought out
 Each was there before, and showed once reports and ticks had moved.

@@ -34,14 +34,14 @@ A proxy of `record-sale` takes 0.65 of a core, and its packets nearly as much ag
 ## What only the machines showed
 1. **The holder is too slow, by a third.** A write took 83 µs of its one thread at first, and 47 after the cuts, which just carries 18,000 a second. With 200 origins in place of 40, and carts that are all cold, it took 60 to 75.
    The simulator had that thread 80% busy, and answered everything. Much of the difference seems to be waiting for memory, which it does not model.
-2. **One starved machine stalls its region.** Three machines lost 35 to 45% of their time. Their proxies did not call themselves starved, and mostly kept their shelves and their clients. Their healthy neighbours refused half a million reads.
+2. **One starved machine stalls its region.** Three machines lost 35 to 45% of their time. Their proxies did not call themselves starved, and mostly kept their shelves and their clients. Their healthy neighbours refused half a million reads. See [stolen time](stolen-time.md).
 3. **A large fleet of small machines can drown in its own polls** ([bug 862](bug-862-everybody-asks-everybody.md)). That ended the second try of `churn`.
 4. **One core does not quite hold the hot block.** Its holder got 0.45 of the core, and made all checkouts but only two thirds of the holds.
 5. **`Retry-After` was far too long after a hiccup.** 1,200 refused reads waited 12 s or for ever. That is [mended](draining-a-backlog.md).
 
 ## Where the lab was wrong
 **It could not begin with a sick proxy.** Among 480, two to five kept losing their links, so the cluster never settled, and then a standing connection failed. We replaced two machines, and others took their part. So the hosts may not be the whole cause: see bug 862.
-`--play-unsettled` and the warm-up now go on. The start still waits for every proxy to be ready once. We had rehearsed with no such fault, and the tries that never began cost about 180 core-hours.
+`--play-unsettled` and the warm-up now go on. So does the start, without a few proxies that are never ready. We had rehearsed with no such fault, and the tries that never began cost about 180 core-hours.
 
 **The expiry was on time.** The checker found it 84 ms before its earliest moment. Its hold had been told a time 971 ms before it was sent, which [the guarantee](../docs/guarantees.md#clocks) allows, and 20 s had passed since that time.
 The lab allowed a fixed 500 ms, and now goes by the time that was told, up to 2 s in all. It thus no longer notices a lag between the two. Why that shelf's time lagged was not traced; its region had the most long waits.
