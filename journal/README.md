@@ -21,6 +21,8 @@ Testers and the fixing found those from 100 on. [early-bugs](early-bugs.md) has 
 | [a-real-shop](a-real-shop.md) | expiry, the time and shoppers' tokens in the benchmark, and what they cost 1261a67a |
 | [full-scale](full-scale.md) | 400 and 1,000 proxies, and what limits the slowest 1% of checkouts |
 | [first-runs-of-the-target](first-runs-of-the-target.md) | `record-sale` on 400 real proxies, and 1,000 machines of one core |
+| [stolen-time](stolen-time.md) | when a proxy on a bad host gives its work away |
+| [turning-to-everybody](turning-to-everybody.md) | why a slow proxy of a large fleet stayed slow, and what bounds its polls and links |
 | [final-runs-of-the-target](final-runs-of-the-target.md) | the same on the final code, with bad days and a long run |
 
 ## The foundations

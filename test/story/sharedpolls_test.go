@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -43,21 +42,49 @@ func TestWithoutALeaderOnlyHubsAskEverybody(t *testing.T) {
 	allStayReady(5)
 }
 
-// Every answer comes too late to count, as on small machines that all dial each other at once.
-func TestProxiesThatCannotCatchUpAskEverybodyLessAndLess(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, 862, `each proxy still pings each other`) {
-		return
-	}
-	const proxies, seconds = 40, 10
-	s := story.Sized(t, 5, proxies/5)
-	for _, m := range s.Machines() {
-		m.SetSendDelay(1500 * time.Millisecond)
+// latePings counts each proxy's pings in ten seconds, once every nth proxy has for a while been sending everything late.
+func latePings(s *story.Stage, nth int) int {
+	for i, m := range s.Machines() {
+		if i%nth == nth-1 {
+			m.SetSendDelay(1500 * time.Millisecond)
+		}
 	}
 	s.Advance(20 * time.Second)
+	return pingsEach(s)
+}
+
+func pingsEach(s *story.Stage) int {
 	pings := story.Watch(s, story.All[*wire.Ping])
-	s.Advance(seconds * time.Second)
-	if each := len(pings.Seen) / (proxies * proxies); each > seconds/4 {
+	defer pings.End()
+	s.Advance(10 * time.Second)
+	return len(pings.Seen) / len(s.Machines())
+}
+
+// Every answer comes too late to count, as on small machines that all dial each other at once.
+// Two sizes tell the pings to everybody from those to the atlas's voters, of which any fleet has five.
+func TestProxiesThatCannotCatchUpAskEverybodyLessAndLess(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	t.Parallel()
+	const proxies, seconds = 40, 10
+	small, large := story.Sized(t, 5, proxies/5), story.Sized(t, 10, proxies/5)
+	if each := (latePings(large, 1) - latePings(small, 1)) / proxies; each > seconds/4 {
 		t.Errorf("each proxy still pings each other %d times in %d s", each, seconds)
+	}
+	slowDown(large.Machines(), 0)
+	large.Advance(5 * time.Second)
+	for _, m := range large.Machines() {
+		if !m.Core().Stats().Ready {
+			t.Fatalf("%v is not ready, though the fault has ended", m)
+		}
+	}
+}
+
+func TestAFewSlowProxiesDoNotKeepTheFleetBusy(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 5, 8)
+	if usual, now := pingsEach(s), latePings(s, 10); now > 2*usual {
+		t.Errorf("each proxy is pinged %d times, in place of %d", now, usual)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/fanout"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -20,6 +21,7 @@ const (
 type seeker struct {
 	keys  []object.Key // for the next search
 	dueAt time.Duration
+	since time.Duration // when the searches began that have followed each other without a break
 }
 
 // Seek looks for an object whose bucket is stranded. If it is found, an arrow will lead later requests to it.
@@ -35,7 +37,11 @@ func (r *Router) sendSearch() {
 		return
 	}
 	search := &wire.Search{Keys: s.keys}
-	*s = seeker{dueAt: r.env.Now + seekGap}
+	s.keys = nil
+	if r.env.Now-s.dueAt > seekGap {
+		s.since = r.env.Now
+	}
+	s.dueAt = r.env.Now + max(seekGap, fanout.ShortPause(len(r.env.View.Proxies), r.env.Now-s.since))
 	for i := range r.env.View.Proxies {
 		if p := &r.env.View.Proxies[i]; p.State != atlas.Removed && p.State != atlas.Absent {
 			r.env.Send(p.ID, search)

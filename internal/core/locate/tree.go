@@ -1,10 +1,12 @@
 package locate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/fanout"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -30,6 +32,8 @@ type Tree struct {
 	hubs    []object.ProxyID // by region; 0 if it has no live proxy
 	parents []atlas.RegionID // by region, past those without a hub; the root's is itself
 	watched []object.ProxyID
+	// revivedAt is when a silent proxy last answered, so that others may be back too.
+	revivedAt time.Duration
 }
 
 type peer struct {
@@ -64,6 +68,9 @@ func (t *Tree) Heard(from object.ProxyID, fit bool, pinged, now time.Duration) {
 	p := &t.peers[from]
 	p.heard = now
 	p.waiting = 0
+	if p.silent {
+		t.revivedAt = now
+	}
 	if unfit := !fit && slices.Contains(t.watched, from); p.silent || p.unfit != unfit {
 		p.silent = false
 		p.unfit = unfit
@@ -90,16 +97,26 @@ func (t *Tree) Suspect(id object.ProxyID) {
 	}
 }
 
-// Tick watches the proxies that this one's place in the tree depends on.
+// Tick watches the proxies that this one's place in the tree depends on. Each that falls silent
+// adds its successor, so a proxy that hears nobody in time comes to watch much of the fleet.
 func (t *Tree) Tick(now time.Duration, ping func(object.ProxyID)) {
-	changed := false
+	changed, silent := false, 0
+	for _, id := range t.watched {
+		if t.peers[id].silent {
+			silent++
+		}
+	}
 	for _, id := range t.watched {
 		p := &t.peers[id]
 		if p.waiting != 0 && now-p.waiting > suspectAfter && !p.silent {
 			p.silent = true
 			changed = true
 		}
-		if now-max(p.heard, p.pinged) >= pingAfter {
+		pause := pingAfter
+		if p.silent {
+			pause = max(pause, fanout.Pause(silent, p.pinged-max(cmp.Or(p.waiting, now), t.revivedAt)))
+		}
+		if now-max(p.heard, p.pinged) >= pause {
 			ping(id)
 			p.pinged = now
 			if p.waiting == 0 {

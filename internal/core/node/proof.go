@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/fanout"
 )
 
 // Permits and the lease on the atlas end by clocks, and machines can be frozen together with all their clocks.
@@ -36,7 +38,8 @@ type prover struct {
 	waiting      []proofWait
 
 	askedAt, polledAt time.Duration
-	rollCalls         []rollCall // unanswered, oldest first, and none older than a second
+	pollingSince      time.Duration // the first poll that no proof has followed
+	rollCalls         []rollCall    // unanswered, oldest first, and none older than a second
 }
 
 // rollCall asks all voters of a shelf for an echo.
@@ -77,6 +80,7 @@ func (p *prover) ask() {
 	}
 	if at, needed := p.pollAt(); needed && at <= now {
 		p.polledAt = now
+		p.pollingSince = cmp.Or(p.pollingSince, now)
 		p.catchUp.pingAll()
 	}
 }
@@ -89,6 +93,9 @@ func (p *prover) pollAt() (at time.Duration, needed bool) {
 	at = p.polledAt + p.catchUp.askAllEvery()/4
 	if p.wanted < p.polledAt { // this only makes up for lost messages
 		at = p.polledAt + p.catchUp.askAllEvery() + rollCallPatience
+	}
+	if p.pollingSince != 0 {
+		at = max(at, p.polledAt+fanout.ShortPause(len(p.env.View.Proxies), p.polledAt-p.pollingSince))
 	}
 	if len(p.rollCalls) > 0 {
 		at = max(at, p.rollCalls[0].at+rollCallPatience)
@@ -118,6 +125,7 @@ func (p *prover) advance() {
 	})
 	if asOf > p.asOf {
 		p.asOf = asOf
+		p.pollingSince = 0
 		p.end(true, func(w proofWait) bool { return w.arrived < asOf })
 	}
 }

@@ -62,7 +62,7 @@ func (s *sharedPolls) answer() {
 
 func (c *catchUp) onPollResult(m *wire.PollResult) {
 	if m.Request.Run == c.env.Run && m.Request.Stamp >= c.since && m.Atlas <= c.env.View.Version {
-		c.env.MostAgreed = max(c.env.MostAgreed, m.Request.Stamp)
+		c.mostAgreed(m.Request.Stamp)
 		c.asOf = max(c.asOf, m.Request.Stamp)
 	}
 }

@@ -24,9 +24,9 @@ type watchdog struct {
 	reported bool          // and the shelf has not served since
 }
 
-// tick takes the last time at which the shelf is known to have served, and whether it is electing a leader.
+// tick takes the last time at which the shelf is known to have served, whether it is electing a leader, and the size of the fleet.
 // It says whether a report is due, or else whether an outage that was reported is over.
-func (w *watchdog) tick(servedAt time.Duration, electing bool, now time.Duration) (due, over bool) {
+func (w *watchdog) tick(servedAt time.Duration, electing bool, proxies int, now time.Duration) (due, over bool) {
 	w.servedAt = max(w.servedAt, servedAt)
 	switch {
 	case now-w.servedAt <= outageAfter:
@@ -37,7 +37,7 @@ func (w *watchdog) tick(servedAt time.Duration, electing bool, now time.Duration
 	case now >= w.reportAt:
 		due = true
 		w.reported = true
-		w.reportAt = now + locate.OutageEvery
+		w.reportAt = now + locate.OutagePause(proxies, now-w.servedAt)
 	}
 	return due, over
 }

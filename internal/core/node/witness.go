@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/fanout"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -218,9 +219,13 @@ func (w *witness) ask(pause time.Duration) {
 	if since == 0 || now <= since || since <= w.askedFor && now-w.askedAt < pause {
 		return
 	}
+	unheard := w.unheardSince(since)
+	if since <= w.askedFor && now-w.askedAt < fanout.Pause(len(unheard), w.askedAt-since) {
+		return
+	}
 	w.askedAt, w.askedFor = now, since
 	request := &wire.MarksRequest{Stamp: now, Run: w.env.Run, Shelves: w.replicas.where(func(*replica.Group) bool { return true })}
-	for _, p := range w.unheardSince(since) {
+	for _, p := range unheard {
 		w.env.Send(p.ID, request)
 	}
 }

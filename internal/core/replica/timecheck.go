@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/fanout"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -22,6 +23,7 @@ type timeCheck struct {
 	// askAllUntil is until when no voter is spared, because the fastest quorum's clocks have disagreed.
 	askAllUntil time.Duration
 	referees    map[object.ProxyID]*clockAnswer
+	askedAt     time.Duration // when the referees last were
 	// doubtedSince is since when no call could have been told the time, or 0.
 	doubtedSince time.Duration
 }
@@ -91,7 +93,12 @@ func (g *Group) askReferees() {
 	if c.referees == nil {
 		c.referees = map[object.ProxyID]*clockAnswer{}
 	}
-	for _, id := range g.host.Proxies() {
+	all := g.host.Proxies()
+	if c.doubtedSince != 0 && g.host.Now-c.askedAt < fanout.ShortPause(len(all), c.askedAt-c.doubtedSince) {
+		return
+	}
+	c.askedAt = g.host.Now
+	for _, id := range all {
 		if id != g.host.Self {
 			g.host.Send(id, &Message{Group: g.id, Type: uint8(msgAskClock), Term: g.lead.term, Stamp: g.stamp()})
 		}

@@ -15,8 +15,10 @@ const (
 	seekDoublings = 3
 	// thirdRegions is how many regions one search tries, beside those of its two ends.
 	thirdRegions = 3
-	// wideSearches follow a first that has failed, and try every region. By lots alone, the only way might be found after the frames for it had expired.
+	// wideSearches follow a first that has failed, and between them try every region. By lots alone, the only way might be found after the frames for it had expired.
 	wideSearches = 3
+	// wideRegions is how many regions each of them tries, at least.
+	wideRegions = 12
 	// A detour that has not answered for detourDoubted gives way to any other, and after detourLife it is not used.
 	detourDoubted = upkeepEvery + seekEvery
 	detourLife    = 2 * time.Second
@@ -84,16 +86,17 @@ func (s *sender) seek(target *peer, now time.Duration) {
 	s.padSuspects(target, now)
 	candidates := []*peer{d.via}
 	if !d.answeredWithin(detourDoubted, now) {
-		candidates = s.table.candidates(target, d.misses > 1 && d.misses <= 1+wideSearches)
+		candidates = s.table.candidates(target, d.misses-1)
 	}
 	for _, via := range candidates {
 		s.pass(via.conn, frame{frameSeek, s.self, target.id, trail(0).bytes()}, now)
 	}
 }
 
-// candidates picks a healthy peer in this region, in the target's, in the nearest others and in one more, or if wide in all.
+// candidates picks a healthy peer in this region, in the target's, in the nearest others and in one more, or for a wide search in its
+// share of all. Failed counts the searches before this one.
 // It draws lots, so that repeated searches try every peer in the end.
-func (t *peerTable) candidates(target *peer, wide bool) []*peer {
+func (t *peerTable) candidates(target *peer, failed int) []*peer {
 	var ends, thirds []*peer
 	for i := range t.regions {
 		switch p := anyHealthy(t.regions[i].members); {
@@ -103,6 +106,11 @@ func (t *peerTable) candidates(target *peer, wide bool) []*peer {
 		default:
 			thirds = append(thirds, p)
 		}
+	}
+	wide, share := failed >= 1 && failed <= wideSearches, max(wideRegions, (len(thirds)+wideSearches-1)/wideSearches)
+	if wide && len(thirds) > share {
+		first := min((failed-1)*share, len(thirds)-share)
+		return append(ends, thirds[first:first+share]...)
 	}
 	if len(thirds) > thirdRegions && !wide {
 		slices.SortFunc(thirds, func(a, b *peer) int { return cmp.Compare(a.conn.rtt, b.conn.rtt) })

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -76,6 +77,8 @@ func (r *region) observe(rtt, now time.Duration) {
 
 func (p *peer) removed() bool { return p.state == atlas.Removed }
 
+func (p *peer) up() bool { return p.state == atlas.Up }
+
 // silent reports whether the controller has not heard from the peer lately.
 func (p *peer) silent() bool { return p.state == atlas.Down || p.state == atlas.Absent }
 
@@ -100,12 +103,30 @@ func (p *peer) broken(now time.Duration) bool {
 // uses reports whether the cluster version allows a kind of frame.
 func (t *peerTable) uses(kind frameKind) bool { return t.atlas.Format.InUse >= kind.Since() }
 
-// dialOnce asks for one attempt to link to a peer, unless that seems hopeless.
+// dialOnce asks for one attempt to link to a peer that another proxy cannot reach, unless that seems hopeless or is for others to do.
 func (t *peerTable) dialOnce(p *peer, now time.Duration) {
-	if !p.dialOnce && !p.silent() && !p.recentlyFailed(now) {
+	if !p.dialOnce && !p.silent() && !p.recentlyFailed(now) && t.rescues(p.region) {
 		p.dialOnce = true
 		t.wake()
 	}
+}
+
+// A proxy that its neighbours cannot reach is dialed from the nearest other regions: from
+// rescueRegions of them, and from more until those have rescuers proxies.
+const rescueRegions, rescuers = 2, 24
+
+// rescues reports whether this proxy is one of those, for a region. The rest of the fleet takes a detour through them.
+// A proxy is often out of reach because it has too much to do, and a link to every other would keep it so.
+func (t *peerTable) rescues(target atlas.RegionID) bool {
+	regions, proxies := 0, 0
+	for id := range atlas.RegionID(len(t.regions)) {
+		nearer := cmp.Or(cmp.Compare(t.atlas.RoundTrip(target, id), t.atlas.RoundTrip(target, t.home)), cmp.Compare(id, t.home)) < 0
+		if members := t.regions[id].members; nearer && id != target && slices.ContainsFunc(members, (*peer).up) {
+			regions++
+			proxies += len(members)
+		}
+	}
+	return regions < rescueRegions || proxies < rescuers || !t.uses(frameSeek)
 }
 
 func (t *peerTable) wants(p *peer) bool {
