@@ -31,14 +31,24 @@ We replayed the machines' samples through each rule. The samples are 2 s apart, 
 The second was our plan before we had looked. The nine include all six that lost over 30% and refused clients. On 40 machines with four cores for each proxy, the rule picks two.
 On 480 of one core it picks 148 at some time in several starts and runs, so such fleets will see handovers.
 
-[`fitness.Host`](../internal/core/fitness/host.go) is the third rule. A proxy that is *full* counts as short of time too, since one thread can be the limit. Its verdict is the old symptom `starved`, so the old rules move the shelves, the hub, the relay and the fast quorum. No election is involved.
+[`fitness.Host`](../internal/core/fitness/host.go) is the third rule. A proxy that is *full* counts as short of time too, since one thread can be the limit. Its verdict is one more symptom, `bad_host`, so the old rules move the shelves, the hub, the relay and the fast quorum. No election is involved.
 
-- **Clients go last,** once a neighbour is 0.3 s away, or the proxy is still full and short of time 4 s later. Three proxies' clients would take their neighbours from 64% to about 90%.
+- **Clients go last,** if the proxy stays full for 2 s more. They go for ten seconds at a time, and only while a neighbour has room. Three proxies' clients would take their neighbours from 64% to about 90%.
 - **The verdict outlasts the relief.** It ends when the hosts are within 10 points, or the machine has been half idle for 30 s. Ending it with the shortage would bring the shelves back after each probation.
 - **Proxies on one machine** read the same numbers, and refuse shelves for 2 s before the first of them gives any away. A shelf whose two home voters share a machine thus goes abroad.
 
+## On rented machines
+The first version ran on 200 proxies, mostly three to a machine of three cores, under the whole sale. Twelve of the 67 machines were judged at some time. Shelves left by handovers, and came back 5 s after a host got better.
+We have no such run without the rule, so **its gain is not measured.**
+
+**That version was wrong about clients.** It used the symptom `starved`, under which one late pong turns all clients away until the symptom ends. A stop ends in seconds, but a bad host lasts for minutes.
+- Two proxies of an idle fleet turned a loader away for a minute.
+- In Jakarta, three of five proxies sent their clients to the other two, which were full already. Those refused 43,000 requests at their doors, and the three had refused next to none.
+
+So a bad host got its own symptom, and its clients go by the rule for a backlog, which asks for room.
+
 ## What it costs
 Each proxy reads `/proc/stat` twice a second on its core's thread. That took 0.46 ms on a busy machine of 32 processors. One that loses over 25% pings a neighbour every 0.4 s.
-A region of one proxy is never judged, and nor is a cluster at version 1, whose pongs lack the share. A sale's holder is always full, so a host that is 25 points worse for some seconds costs it a handover.
+While a shelf is away, the cluster does not call itself settled. A region of one proxy is never judged, and nor is a cluster at version 1, whose pongs lack the share. A sale's holder is always full, so a host that is 25 points worse for some seconds costs it a handover.
 
 The stories only make the kernel *say* that time is stolen. They show the decisions, and not what those gain.

@@ -22,7 +22,7 @@ func TestAProxyThatItsHostStarvesGivesUpItsShelfUntilTheHostIsBetter(t *testing.
 		steal(0.55, 0.08, s.Machines()...)
 		steal(0.55, 0.37, home)
 		s.Advance(6 * time.Second)
-		if holder := s.Holder(key); holder == home || holder.Region != home.Region || home.Core().Stats().Symptom != fitness.Starved {
+		if holder := s.Holder(key); holder == home || holder.Region != home.Region || home.Core().Stats().Symptom != fitness.BadHost {
 			t.Fatalf("%v has the shelf of %v", holder, home)
 		}
 		before := handovers(s)
@@ -34,6 +34,33 @@ func TestAProxyThatItsHostStarvesGivesUpItsShelfUntilTheHostIsBetter(t *testing.
 		s.MustPut(name, key, "1")
 		steal(0.55, 0.08, home)
 		s.Await("the shelf's return", func() bool { return s.Holder(key) == home })
+	})
+}
+
+func TestAProxyOnABadHostTurnsClientsAwayOnlyWhileItIsFullAndANeighbourIsNot(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		victim := s.Machine("osaka-2")
+		expect := func(want bool, when string) {
+			t.Helper()
+			if symptom := victim.Core().Stats().Symptom; symptom != fitness.BadHost || victim.Diverts() != want {
+				t.Fatalf("%s, its symptom is %q, and diverts is %t", when, symptom, victim.Diverts())
+			}
+		}
+		steal(0.55, 0.37, victim)
+		s.Advance(6 * time.Second)
+		victim.SetSendDelay(400 * time.Millisecond)
+		s.Advance(time.Second)
+		victim.SetSendDelay(0)
+		expect(false, "after a stall")
+		crowd(victim)
+		stutter(s, victim)
+		stutter(s, victim)
+		expect(true, "when it is full")
+		crowd(s.In("osaka")...)
+		for range 3 {
+			stutter(s, s.In("osaka")...)
+		}
+		expect(false, "when all are")
 	})
 }
 

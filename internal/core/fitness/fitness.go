@@ -27,10 +27,14 @@ const (
 	SlowLinks Symptom = "slow_links" // or none at all
 	Starved   Symptom = "starved"    // of processor time
 	SlowDisk  Symptom = "slow_disk"
+	BadHost   Symptom = "bad_host" // which starves its machine
 )
 
 // Symptoms lists them all.
-var Symptoms = []Symptom{SlowLinks, Starved, SlowDisk}
+var Symptoms = []Symptom{SlowLinks, Starved, SlowDisk, BadHost}
+
+// MayFollowLoad reports whether a shelf's own load can bring a symptom about.
+func (s Symptom) MayFollowLoad() bool { return s == Starved || s == BadHost }
 
 const (
 	// notice is how long a proxy says that it is unfit before it acts on that. A fault that hits

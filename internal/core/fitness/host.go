@@ -21,6 +21,8 @@ const (
 	burst = 2 * time.Second
 	// restFor is how long a machine must rest to be tried again, though its host is no better.
 	restFor = 30 * time.Second
+	// overrunFor is how long a proxy that is Overrun does without its clients, before it tries them again.
+	overrunFor = 10 * time.Second
 	// NewsLasts is how long a neighbour's word of itself counts.
 	NewsLasts = 5 * time.Second
 )
@@ -60,7 +62,8 @@ type Host struct {
 	pressed, starved bool
 	evidence         time.Duration // that the host is worse, between 0 and burst
 	workedAt         time.Duration // when the machine last did not rest
-	fedAt            time.Duration // when the proxy last was not starved
+	fullness         time.Duration // evidence that a starved proxy is full all the same
+	overrunUntil     time.Duration
 }
 
 type neighbourHost struct {
@@ -82,21 +85,27 @@ func (h *Host) Tick(now time.Duration, full bool) {
 		return
 	}
 	h.readAt = now
+	wasStarved := h.starved
 	h.read()
 	h.usual = h.usualAt(now)
 	h.pressed = (full || h.idle < shortBelow) && h.stolen >= h.usual+worseBy
 	if full || h.idle <= restsAbove {
 		h.workedAt = now
 	}
-	if h.pressed || h.starved && h.stolen >= h.usual+alikeWithin && now-h.workedAt < restFor {
-		h.evidence = min(h.evidence+hostWindow, burst)
-	} else {
-		h.evidence = max(h.evidence-hostWindow, 0)
-	}
-	if !h.starved {
-		h.fedAt = now
-	}
+	h.evidence = weigh(h.evidence, h.pressed || h.starved && h.stolen >= h.usual+alikeWithin && now-h.workedAt < restFor)
 	h.starved = h.evidence == burst || h.starved && h.evidence > 0
+	h.fullness = weigh(h.fullness, wasStarved && full)
+	if h.fullness == burst {
+		h.overrunUntil = now + overrunFor
+	}
+}
+
+// weigh adds a window to some evidence, or takes one away.
+func weigh(evidence time.Duration, holds bool) time.Duration {
+	if holds {
+		return min(evidence+hostWindow, burst)
+	}
+	return max(evidence-hostWindow, 0)
 }
 
 func (h *Host) read() {
@@ -149,5 +158,5 @@ func (h *Host) Pressed() bool { return h.pressed }
 // Starved reports whether the proxy should leave its work to others.
 func (h *Host) Starved() bool { return h.starved }
 
-// Unrelieved reports whether the proxy is still pressed, though it has had time to hand its shelves over.
-func (h *Host) Unrelieved() bool { return h.pressed && h.readAt-h.fedAt >= 2*burst }
+// Overrun reports whether a starved proxy has lately stayed full, though it had time to hand its shelves over.
+func (h *Host) Overrun() bool { return h.starved && h.readAt < h.overrunUntil }

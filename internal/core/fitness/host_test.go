@@ -71,16 +71,22 @@ func TestAHostStarvesAProxyThatIsShortOfTimeAndWorseOffThanItsNeighbours(t *test
 	}
 }
 
-func TestAStarvedProxyIsUnrelievedOnlyIfHandingOverDidNotHelp(t *testing.T) {
+func TestAStarvedProxyIsOverrunOnlyIfItStaysFullAndNotForLong(t *testing.T) {
 	good := []Percent{5}
-	bad := spell{5 * time.Second, 56, 37, false, good}
-	if h, _ := play(bad); !h.Starved() || h.Unrelieved() {
-		t.Error("it had no time to hand anything over")
-	}
-	if h, _ := play(bad, spell{bad.length, 40, 25, false, good}); h.Unrelieved() {
-		t.Error("it has time to spare now")
-	}
-	if h, _ := play(bad, bad); !h.Unrelieved() {
-		t.Error("it is as short of time as before")
+	full, short := spell{3 * time.Second, 56, 37, true, good}, spell{3 * time.Second, 56, 37, false, good}
+	stall := spell{hostWindow, 56, 37, true, good}
+	for name, c := range map[string]struct {
+		spells []spell
+		want   bool
+	}{
+		"before it could hand anything over": {[]spell{full}, false},
+		"full now and then":                  {[]spell{full, short, stall, short, stall, short, stall, short, stall}, false},
+		"still full":                         {[]spell{full, full}, true},
+		"just rid of its clients":            {[]spell{full, full, short}, true},
+		"long rid of them":                   {[]spell{full, full, short, short, short, short}, false},
+	} {
+		if h, _ := play(c.spells...); !h.Starved() || h.Overrun() != c.want {
+			t.Errorf("%s: starved is %t, and overrun %t", name, h.Starved(), h.Overrun())
+		}
 	}
 }
