@@ -81,7 +81,8 @@ type Rules struct {
 	Avoid   time.Duration // how long a failed proxy is left alone
 	Timeout time.Duration // before giving up
 
-	loyal bool // never turn to another proxy
+	loyal      bool // do not turn to another proxy
+	loyalSince time.Duration
 	// longestPause, unless it is 0, cuts Retry-After short. That is for the lab's own work, which has few
 	// operations under way: a proxy that was full for a moment would have its last ones wait for seconds.
 	longestPause time.Duration
@@ -143,10 +144,10 @@ func (d *Driver) Now() time.Duration { return time.Since(d.origin) }
 // Route tells the shoppers of a new directory.
 func (d *Driver) Route(directory Directory) { d.routes.set(directory) }
 
-// Load creates the shoppers' objects, each through its own proxy, and opens any allotments.
+// Load creates the shoppers' objects, each through its own proxy if that serves, and opens any allotments.
 func (d *Driver) Load(ctx context.Context) error {
 	rules := d.setupRules()
-	rules.loyal = true
+	rules.loyal, rules.loyalSince = true, d.Now()
 	if err := d.atEveryProxy(ctx, d.setupWidth(), rules, d.config.Shoppers.Stock); err != nil {
 		return err
 	}

@@ -86,12 +86,24 @@ func (d *Driver) fly(ctx context.Context, op *workload.Op, due time.Duration, ru
 	f.start(first)
 }
 
+// loyalty is how long loading stays with a proxy that serves nothing. A starved one may divert its clients for good.
+const loyalty = 5 * time.Second
+
+// loyal reports whether only the operation's own proxy will do.
+func (f *flight) loyal(now time.Duration) bool {
+	if !f.rules.loyal {
+		return false
+	}
+	served := time.Duration(f.routes.usual(f.op, true, now).heard.Load())
+	return now-max(served, f.rules.loyalSince) < loyalty
+}
+
 // aim opens an attempt, and chooses its proxy.
 func (f *flight) aim(now time.Duration) *try {
 	switch {
 	case f.target == nil:
-		f.target = f.routes.usual(f.op, f.rules.loyal, now)
-	case !f.stay && !f.rules.loyal:
+		f.target = f.routes.usual(f.op, f.loyal(now), now)
+	case !f.stay && !f.loyal(now):
 		f.turns++
 		f.target = f.routes.turn(f.op.Region, f.turns, f.target, now)
 	}
@@ -260,7 +272,7 @@ func (f *flight) next(now time.Duration) *try {
 		f.wakeAt(f.due+f.rules.Timeout, now)
 	case !f.failed && now < f.copyAt():
 		f.wakeAt(f.copyAt(), now)
-	case len(f.open) >= maxOpen || len(f.open) > 0 && f.rules.loyal:
+	case len(f.open) >= maxOpen || len(f.open) > 0 && f.loyal(now):
 		f.wakeAt(now+f.rules.Silence, now)
 		f.supersede()
 	default:

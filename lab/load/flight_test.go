@@ -260,3 +260,17 @@ func TestWaitsRunFromWhenOperationsWereDue(t *testing.T) {
 		t.Errorf("the longest of %d waits was %v ms, and cannot have been under %v", len(samples), got, least)
 	}
 }
+
+func TestLoadingTurnsFromAProxyThatServesNothing(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		s := newStage(t, 0, func(_ int, address string) Reply {
+			if address == "3.0" {
+				return after(ms, object.Unavailable)
+			}
+			return after(ms, object.Succeeded)
+		})
+		if err := s.Load(t.Context()); err != nil || s.Now() < loyalty || s.Now() > 2*loyalty {
+			t.Errorf("ended after %v with %v", s.Now(), err)
+		}
+	})
+}
