@@ -197,3 +197,26 @@ func TestCopiesThatRunAfterAllAreCharged(t *testing.T) {
 		t.Errorf("%d copies of one write have run, and only %d calls that share no turn", copies, others)
 	}
 }
+
+// Bug 780.
+func TestTheQuarterIncludesWaitsForAProcessor(t *testing.T) {
+	for lasts, want := range map[time.Duration]int{firstGuess: 50, 5 * firstGuess: 10, time.Hour: 8} {
+		h := newHolder(t)
+		var elapsed time.Duration
+		h.Elapsed = func() time.Duration {
+			elapsed += lasts
+			return elapsed
+		}
+		for caller := range object.Caller(5) {
+			h.flood(caller, 20)
+		}
+		ran := 0
+		h.pass(2*time.Second, func(r *wire.OpRequest) bool {
+			ran++
+			return h.run(r)
+		})
+		if ran < want-1 || ran > want+1 {
+			t.Errorf("in 2 s, %d calls ran that last %v each, and not %d", ran, lasts, want)
+		}
+	}
+}
