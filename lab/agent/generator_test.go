@@ -113,7 +113,7 @@ func reportWork(b *testing.B, g *work, cores float64) {
 	if *benchWatchers > 0 {
 		stales := 0
 		for _, trail := range g.crowd.Recorder.Notes().Trails {
-			stales += trail.Stales
+			stales += len(trail.Stales)
 		}
 		b.ReportMetric(float64(*benchWatchers)/cores, "watchers/core")
 		b.ReportMetric(float64(stales), "stales")

@@ -209,8 +209,10 @@ type Watch struct {
 	FirstStatesP99Ms Figure `json:"first_states_p99_ms,omitempty"`
 	// Missed counts the watchers that lacked the phase's last version of a key at their end.
 	Missed int `json:"missed"`
-	// Stales counts the times that a key went stale, for the watchers whose last phase this is.
+	// Stales counts the times that a key went stale. A watcher's first and last phases include the time before and after them.
 	Stales int `json:"stales"`
+	// OldestLiveMs is the longest that a state is known to have been outdated when a watcher was shown it as live.
+	OldestLiveMs Figure `json:"oldest_live_ms,omitempty"`
 }
 
 // Spread sets the busiest proxy beside the median one.

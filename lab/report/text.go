@@ -101,6 +101,9 @@ func (w *Watch) line() string {
 	}
 	line := fmt.Sprintf("  %d watchers: lag p50 %v ms, p99 %v ms, p99.9 %v ms, max %v ms; %d missed, %d stales",
 		w.Watchers, w.LagP50Ms, w.LagP99Ms, w.LagP999Ms, w.LagMaxMs, w.Missed, w.Stales)
+	if w.OldestLiveMs != 0 {
+		line += fmt.Sprintf("; the oldest live state %v ms", w.OldestLiveMs)
+	}
 	if w.FirstStatesP99Ms != 0 {
 		line += fmt.Sprintf("; first states p50 %v ms, p99 %v ms", w.FirstStatesP50Ms, w.FirstStatesP99Ms)
 	}

@@ -260,7 +260,7 @@ func (s *streams) leaves(w *watcher) bool {
 
 func (s *streams) lose(w *watcher) {
 	for _, t := range w.trails {
-		t.SetStale(true)
+		t.SetStale(true, s.process.region.now)
 	}
 	s.process.cluster.connect(w, s.process.region)
 }
@@ -310,7 +310,7 @@ func (w *watcher) take(i int, event watch.Event, recorder *watchers.Recorder, at
 		if news {
 			recorder.Shown(w.trails[i], latest.Visible(), at)
 		}
-		w.trails[i].SetStale(w.doubted[i])
+		w.trails[i].SetStale(w.doubted[i], at)
 	case news && w.leavesAt == never:
 		if i == int(w.cameAt)%len(w.Keys) {
 			recorder.ShownFirst(latest.Key, latest.Visible(), w.cameAt, at)

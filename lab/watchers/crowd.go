@@ -234,7 +234,7 @@ func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 		if e.Kind == client.Changed {
 			c.Recorder.Shown(t, object.Value{Version: object.Version(e.Version), JSON: e.Value}, c.Now())
 		} else {
-			t.SetStale(e.Kind == client.Stale)
+			t.SetStale(e.Kind == client.Stale, c.Now())
 			lapsedOn[i] = exit.lapse()
 		}
 		if wasLive && !t.Live() {
@@ -250,7 +250,7 @@ func (c *Crowd) watch(ctx context.Context, w *workload.Watcher) {
 		}
 		if exit.fellSilent(lapsedOn[i]) && t.Stale {
 			t.Left += ". Its client had said stale, but only because the lease ran out"
-			t.SetStale(false)
+			t.SetStale(false, c.Now())
 		}
 	}
 	c.Recorder.Left(trails...)

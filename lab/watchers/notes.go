@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 	"sync"
 	"time"
 
@@ -26,15 +27,22 @@ type Trail struct {
 	First, Last int // its watcher's phases
 	// Watchers is set in a watcher's first trail, which her others follow. It is over 1 if she stands for several.
 	Watchers int
-	Stales   int
+	Stales   []Spell
 	Stale    bool   // at present
 	Left     string // why, if its watcher is a real one
 	// Steps has the growth of the version, and the microseconds that passed, for each state.
 	Steps []byte
 
+	shown   int32 // how many states
 	began   time.Duration
 	version object.Version
 	at      time.Duration
+}
+
+// Spell is a time in which a key was stale. It has the states from number From up to To.
+type Spell struct {
+	Began    time.Duration
+	From, To int32
 }
 
 // NewTrails returns the trails of a watcher who begins now.
@@ -48,9 +56,11 @@ func NewTrails(w *workload.Watcher, now time.Duration) []*Trail {
 }
 
 // SetStale notes a stale or a live.
-func (t *Trail) SetStale(stale bool) {
+func (t *Trail) SetStale(stale bool, now time.Duration) {
 	if stale && !t.Stale {
-		t.Stales++
+		t.Stales = append(t.Stales, Spell{now, t.shown, math.MaxInt32})
+	} else if t.Stale && !stale {
+		t.Stales[len(t.Stales)-1].To = t.shown
 	}
 	t.Stale = stale
 }
@@ -153,6 +163,7 @@ func (r *Recorder) Shown(t *Trail, state object.Value, now time.Duration) {
 	t.Steps = binary.AppendUvarint(binary.AppendUvarint(t.Steps, uint64(state.Version-t.version)), uint64((now-t.at)/time.Microsecond))
 	t.version = state.Version
 	t.at = now
+	t.shown++
 }
 
 func (s *shown) add(state object.Value) (first, alike bool) {

@@ -40,6 +40,7 @@ func Tally(w *workload.Workload, parts []Part, phases []report.Phase) (violation
 			for _, part := range parts {
 				for i := n; i < len(part.Trails); i += len(workers) {
 					workers[n].add(part.Trails[i], part.Start, writes[part.Trails[i].Key])
+					workers[n].addStaleness(w, part.Trails[i], part.Start, writes[part.Trails[i].Key])
 				}
 			}
 		})
@@ -151,7 +152,31 @@ func (c *counter) add(t *Trail, start time.Duration, writes []write) {
 	for _, w := range writes {
 		sample(w, endless*time.Millisecond)
 	}
-	c.phases[t.Last].stales += t.Stales
+}
+
+// addStaleness counts a trail's stales, and notes how old the states were that it was shown as live.
+//
+// The client judges a state at some moment after it has handed over the one before. A busy generator may stand
+// still between that judgement and the handing over, so a state's age is taken at the earlier time.
+func (c *counter) addStaleness(w *workload.Workload, t *Trail, start time.Duration, writes []write) {
+	phase := func(at time.Duration) *tally { return &c.phases[min(max(phaseAt(w, at-start), t.First), t.Last)] }
+	for _, spell := range t.Stales {
+		phase(spell.Began).stales++
+	}
+	spells, n, before := t.Stales, int32(0), time.Duration(0)
+	for version, at := range t.states() {
+		for len(writes) > 0 && writes[0].version <= version {
+			writes = writes[1:]
+		}
+		for len(spells) > 0 && spells[0].To <= n {
+			spells = spells[1:]
+		}
+		if live := len(spells) == 0 || n < spells[0].From; live && len(writes) > 0 {
+			p := phase(at)
+			p.oldestLive = max(p.oldestLive, before-start-writes[0].answered)
+		}
+		n, before = n+1, at
+	}
 }
 
 // endless is the bucket of the lags of over a minute.
@@ -167,6 +192,7 @@ func (w *waits) add(wait time.Duration) {
 type tally struct {
 	lags, visits waits
 	stales       int
+	oldestLive   time.Duration
 }
 
 func (t *tally) merge(other *tally) {
@@ -175,6 +201,7 @@ func (t *tally) merge(other *tally) {
 		t.visits[ms] += other.visits[ms]
 	}
 	t.stales += other.stales
+	t.oldestLive = max(t.oldestLive, other.oldestLive)
 }
 
 func (t *tally) report(watchers, missed int) *report.Watch {
@@ -182,7 +209,7 @@ func (t *tally) report(watchers, missed int) *report.Watch {
 		return nil
 	}
 	return &report.Watch{
-		Watchers: watchers, Missed: missed, Stales: t.stales,
+		Watchers: watchers, Missed: missed, Stales: t.stales, OldestLiveMs: report.Figure(t.oldestLive.Milliseconds()),
 		LagP50Ms: t.lags.quantile(0.5), LagP99Ms: t.lags.quantile(0.99), LagP999Ms: t.lags.quantile(0.999), LagMaxMs: t.lags.quantile(1),
 		FirstStatesP50Ms: t.visits.quantile(0.5), FirstStatesP99Ms: t.visits.quantile(0.99),
 	}

@@ -64,7 +64,7 @@ func TestLagRunsFromAnAnswerToThatVersionOrALaterOne(t *testing.T) {
 	s.show(0, 3, 130*ms)
 	s.show(0, 4, 1510*ms)
 	s.show(1, 3, 400*ms) // it skips one
-	s.trails[1][0].SetStale(true)
+	s.trails[1][0].SetStale(true, time.Minute+1600*ms)
 	first, second, violations := s.tally()
 	if want := (report.Watch{Watchers: 2, LagP50Ms: 30, LagP99Ms: 300, LagP999Ms: 300, LagMaxMs: 300}); first != want || violations != "" {
 		t.Errorf("the first phase has %+v and %q", first, violations)
@@ -111,5 +111,22 @@ func TestWatchersKeepTheirStreamsFromPhaseToPhase(t *testing.T) {
 	}
 	if got := fmt.Sprint(spans, len(proxies), len(blocks), Connections(l, l.Watchers())); got != "map[[0 1]:40 [1 1]:60 [3 3]:20] 5 4 100" {
 		t.Error(got)
+	}
+}
+
+func TestAStaleCountsInItsOwnPhaseAndExcusesOnlyItsOwnStates(t *testing.T) {
+	s := newScene()
+	s.write(9, 100*ms)
+	trail := s.trails[0][0]
+	s.show(0, 2, 300*ms)
+	s.show(0, 3, 500*ms)
+	trail.SetStale(true, time.Minute+600*ms)
+	s.show(0, 4, 700*ms)
+	s.show(0, 5, 1200*ms)
+	trail.SetStale(false, time.Minute+1300*ms)
+	s.show(0, 6, 1900*ms)
+	first, second, _ := s.tally()
+	if first.Stales != 1 || first.OldestLiveMs != 200 || second.Stales != 0 || second.OldestLiveMs != 1100 {
+		t.Errorf("the phases have %+v and %+v", first, second)
 	}
 }
