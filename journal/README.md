@@ -188,6 +188,7 @@ These were written after the fact.
 | [releases](releases.md) | how packages are built, and which runs the README quotes |
 | [the-gate](the-gate.md) | where CI's time goes, and how it fits into 25 minutes |
 | [a-manual-that-can-be-read](a-manual-that-can-be-read.md) | a new reader's stumbles, where the manual's words went, and what makes the first audit's checks now |
+| [a-second-reading-of-the-promises](a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
 | [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |

@@ -32,6 +32,7 @@ func (c *checker) checkFollowUps() {
 		if made {
 			asked := slices.ContainsFunc(o.Attempts, func(a record.Attempt) bool { return c.record.Regions[a.Proxy] == result.Region })
 			c.expect("PROC-7", asked && result.ID == o.ID, o.end, "%v was told the region %q and the ID %s", o, result.Region, result.ID)
+			c.checkDatedTime(o)
 		}
 		for _, read := range reads[o.Later] {
 			runs := record.Value{}
@@ -53,6 +54,16 @@ func (c *checker) checkFollowUps() {
 			c.expect("LATER-3", mayBeMade && (!made || m.ID == result.Message), m.Got, "%v was %s with message %q, and message %q came", o, o.outcome, result.Message, m.ID)
 		}
 	}
+}
+
+// checkDatedTime holds ctx.now against the true time, unless clocks were set.
+func (c *checker) checkDatedTime(o *operation) {
+	clockSet := slices.ContainsFunc(c.record.Faults, func(f *record.Fault) bool { return strings.HasPrefix(f.Kind, record.ClockSet) })
+	if clockSet || !slices.ContainsFunc(o.Attempts, func(a record.Attempt) bool { return a.Dated }) {
+		return
+	}
+	now := time.UnixMilli(o.answer.Result.Now).Sub(c.record.Began)
+	c.expect("RUSH-2", now > o.start-shelfTimeSlack && now < o.end+shelfTimeSlack, o.end, "%v was told the time %s", o, seconds(now))
 }
 
 func (c *checker) checkListings() {

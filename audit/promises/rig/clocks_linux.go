@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"promisecheck/record"
 )
 
 // clocks are those of one process. Neither the program nor the machine's clock is changed.
@@ -227,7 +229,7 @@ func (k *clocks) carryOut(call systemCall) {
 
 // SetClock puts its wall clock so far ahead of the true time, also for its later starts. The cluster must have Clocks.
 func (p *Proxy) SetClock(ahead time.Duration) {
-	p.cluster.Record.Begin(fmt.Sprint("clock ", ahead), p.Name)()
+	p.cluster.Record.Begin(fmt.Sprint(record.ClockSet, ahead), p.Name)()
 	p.ahead.Store(int64(ahead))
 	k := p.process.Load().clocks
 	k.mu.Lock()

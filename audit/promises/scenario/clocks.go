@@ -159,19 +159,7 @@ func frozenNow(wallToo bool) func(*Run) {
 		const key = "time@osaka"
 		r.need(call(c.first(), "time.now", `{"write":["`+key+`"]}`).Status == 200, "the first call failed")
 		holder := c.holder(key)
-		others, thaw := rig.Without(c.Members(), holder), holder.Resume
-		if r.Control {
-			holder.Pause()
-		} else {
-			thaw = holder.Freeze(wallToo)
-		}
-		load.Each(others, len(others), (*rig.Proxy).Pause)
-		r.sleep(8 * time.Second)
-		time.AfterFunc(300*time.Millisecond, func() {
-			thaw()
-			time.Sleep(50 * time.Millisecond)
-			load.Each(others, len(others), (*rig.Proxy).Resume)
-		})
+		c.standStill(holder, wallToo)
 		c.crowd(5, 5*time.Second, func(int) {
 			if off, told := askTime(holder, key); told {
 				for _, promise := range []string{"BRIEF-7", "PROC-7"} {
@@ -180,6 +168,33 @@ func frozenNow(wallToo bool) func(*Run) {
 			}
 		})
 	}
+}
+
+// frozenDated is frozenNow for the load's client, which dates half of its calls.
+func frozenDated(r *Run) {
+	c := r.start(withClocks(3, 2))
+	c.write(seat, 0)
+	holder := c.holder(seat)
+	c.standStill(holder, true)
+	c.crowd(16, 3*time.Second, func(int) { c.Insist(load.Schedule(seat, 2, 0, holder.Region), failover, holder) })
+	c.mustFinish()
+}
+
+// standStill stops all proxies, and one with its clocks. It returns just before they wake.
+func (c *cluster) standStill(frozen *rig.Proxy, wallToo bool) {
+	others, thaw := rig.Without(c.Members(), frozen), frozen.Resume
+	if c.run.Control {
+		frozen.Pause()
+	} else {
+		thaw = frozen.Freeze(wallToo)
+	}
+	load.Each(others, len(others), (*rig.Proxy).Pause)
+	c.run.sleep(8 * time.Second)
+	time.AfterFunc(300*time.Millisecond, func() {
+		thaw()
+		time.Sleep(50 * time.Millisecond)
+		load.Each(others, len(others), (*rig.Proxy).Resume)
+	})
 }
 
 // frozenWatch is bug 161. A watcher's proxy is frozen and cut off while her key is written. After the thaw it must

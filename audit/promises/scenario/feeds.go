@@ -1,10 +1,11 @@
 package scenario
 
 import (
-	"cmp"
+	"encoding/json"
 	"maps"
+	"math/rand/v2"
+	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"promisecheck/load"
@@ -12,83 +13,55 @@ import (
 	"promisecheck/rig"
 )
 
-// change is one of a feed, or an object of its snapshot.
-type change struct {
-	Key                  string
-	Version, Previous    int64
-	Value                *record.Value
-	Operation, Procedure string
-	Parts                int
-}
-
-// after is how a client sees the object once the change is made.
-func (c change) after() record.State {
-	if c.Value == nil {
-		return record.State{}
-	}
-	return record.State{Version: c.Version, Value: c.Value}
-}
-
-// consumer reads the feed "all", each page from another proxy.
+// consumer reads a feed, each page from another proxy.
 type consumer struct {
-	snapshot, changes []change
-	gaps              []any
-	ending            atomic.Bool // it stops once it has caught up
-	ended             atomic.Bool
+	record.Reading
+	cluster     *cluster
+	feed        string
+	start, next map[string]any
 }
 
-func (c *cluster) consume(from string) *consumer {
-	k := &consumer{}
-	go func() {
-		for read := map[string]any{"from": from}; !k.ended.Load() && c.Sleep(100*time.Millisecond); {
-			var page struct {
-				Cursor   string
-				Snapshot bool
-				CaughtUp bool `json:"caught_up"`
-				Gaps     []any
-				Changes  []change
-			}
-			ending := k.ending.Load()
-			read["from_leaders"] = ending
-			reply := rig.Any(c.Members()).Send(rig.Request{Method: "POST", Path: "/v1/feeds/all/read", Body: load.JSON(read), Patience: 6 * time.Second})
-			if reply.Code() == "snapshot_expired" {
-				k.snapshot, read = nil, map[string]any{"from": from}
-			}
-			if reply.Status != 200 || !reply.Into(&page) {
-				continue
-			}
-			if page.Snapshot {
-				k.snapshot = append(k.snapshot, page.Changes...)
-			} else {
-				k.changes = append(k.changes, page.Changes...)
-			}
-			k.gaps, read = append(k.gaps, page.Gaps...), map[string]any{"cursor": page.Cursor}
-			k.ended.Store(ending && page.CaughtUp)
-		}
-	}()
-	return k
+func (c *cluster) consumer(promise, feed string, start map[string]any) *consumer {
+	reading := record.Reading{Promise: promise, Sent: c.Record.Now(), FromSnapshot: start["from"] == "snapshot"}
+	return &consumer{Reading: reading, cluster: c, feed: feed, start: start, next: start}
 }
 
-// replay checks that each key's changes follow one another, and returns the objects that they leave.
-func (k *consumer) replay(r *Run, promise string) map[string]record.State {
-	copied := map[string]record.State{}
-	for _, o := range k.snapshot {
-		r.Check(promise, copied[o.Key].Version == 0, "the snapshot has %s twice", o.Key)
-		copied[o.Key] = o.after()
+func from(where string) map[string]any { return map[string]any{"from": where} }
+
+// turn asks for one page, and tells whether that was the last.
+func (k *consumer) turn(fromLeaders bool) (caughtUp bool) {
+	var page struct {
+		record.Page
+		Cursor   string
+		CaughtUp bool `json:"caught_up"`
 	}
-	for _, c := range slices.SortedFunc(slices.Values(k.changes), func(a, b change) int { return cmp.Compare(a.Version, b.Version) }) {
-		r.Check(promise, c.Previous == copied[c.Key].Version, "version %d of %s replaces %d, but the consumer had %d", c.Version, c.Key, c.Previous, copied[c.Key].Version)
-		copied[c.Key] = c.after()
+	read := maps.Clone(k.next)
+	read["from_leaders"] = fromLeaders
+	reply := rig.Any(k.cluster.Members()).Send(rig.Request{Method: "POST", Path: "/v1/feeds/" + k.feed + "/read", Body: load.JSON(read), Patience: 6 * time.Second})
+	if reply.Code() == "snapshot_expired" {
+		k.Pages, k.next = nil, k.start
 	}
-	return copied
+	if reply.Status != 200 || !reply.Into(&page) {
+		return false
+	}
+	page.Got = k.cluster.Record.Now()
+	k.Pages, k.next = append(k.Pages, page.Page), map[string]any{"cursor": page.Cursor}
+	return page.CaughtUp
 }
 
-func (k *consumer) byOperation() map[string][]change {
-	parts := map[string][]change{}
-	for _, c := range k.changes {
-		parts[c.Operation] = append(parts[c.Operation], c)
-	}
-	return parts
+func (k *consumer) follow() (stop func()) {
+	return k.cluster.meanwhile(100*time.Millisecond, func() { k.turn(false) })
+}
+
+// end reads the rest, once all writes have ended.
+func (k *consumer) end() *record.Reading {
+	k.cluster.run.sleep(time.Second) // a holder may hear of a commit after the client
+	k.CaughtUp = k.cluster.run.until(recovery, func() bool { return k.turn(true) })
+	return &k.Reading
+}
+
+func (c *cluster) noteReadings(readings ...*record.Reading) {
+	c.Record.Change(func() { c.Record.Readings = append(c.Record.Readings, readings...) })
 }
 
 // feedAmidFaults has one consumer read all of a load's changes, and another start from a snapshot, while proxies, disks and a region fail.
@@ -96,69 +69,134 @@ func feedAmidFaults(r *Run) {
 	c := r.start(size(5, 2))
 	c.admin("PUT", "/v1/feeds/all", `{"prefix":""}`)
 	l := c.startLoad(150)
-	whole := c.consume("oldest")
+	whole := c.consumer("FEED-1", "all", from("oldest"))
+	stopWhole := whole.follow()
 	r.sleep(3 * time.Second)
-	askedAt := c.Record.Now()
-	late := c.consume("snapshot")
-	names := []string{"kill", "cut a region", "kill all", "old disk", "lose a region with its disks", "leave, and join"}
-	for _, f := range shuffled(slices.Concat(faultsOfProcesses, faultsOfDisks)) {
-		if slices.Contains(names, f.name) {
-			r.sleep(2 * time.Second)
-			target := c.holder(l.Hot)
-			ended := c.Record.Begin(f.name, target.Name)
-			f.play(c, target)
-			ended()
-			c.becomesWhole(f.name)
-			r.Logf("%s (%s)", f.name, target)
-		}
+	late := c.consumer("FEED-2", "all", from("snapshot"))
+	stopLate := late.follow()
+	for _, name := range shuffled([]string{"kill", "cut a region", "kill all", "old disk", "lose a region with its disks", "leave, and join"}) {
+		r.sleep(2 * time.Second)
+		target := c.holder(l.Hot)
+		ended := c.Record.Begin(name, target.Name)
+		faultNamed(name).play(c, target)
+		ended()
+		c.becomesWhole(name)
+		r.Logf("%s (%s)", name, target)
 	}
 	c.mustFinish()
-	r.sleep(time.Second) // a holder may hear of a commit after the client
-	for promise, k := range map[string]*consumer{"FEED-1": whole, "FEED-2": late} {
-		k.ending.Store(true)
-		r.need(r.Check("FEED-2", r.until(recovery, k.ended.Load), "a consumer does not catch up"), "a consumer did not end")
-		r.need(r.Check("FEED-2", len(k.gaps) == 0, "a consumer got the gaps %v", k.gaps), "the feed has gaps")
-		c.checkCopy(promise, k.replay(r, promise))
-	}
-	c.checkOperations(whole.byOperation(), late.byOperation(), askedAt)
-	r.Logf("%d changes, and %d after a snapshot of %d objects", len(whole.changes), len(late.changes), len(late.snapshot))
+	stopWhole()
+	stopLate()
+	c.noteReadings(whole.end(), late.end())
 }
 
-func (c *cluster) checkCopy(promise string, copied map[string]record.State) {
-	keys := slices.AppendSeq(slices.Clone(c.load.Keys()), maps.Keys(copied))
-	load.Each(keys, 128, func(key string) {
-		var got record.State
-		reply := c.Insist(load.Get(key), recovery)
-		same := reply.Final() && reply.Into(&got) && load.JSON(got) == load.JSON(copied[key])
-		c.run.Tally.Check(promise, same, "a consumer has %s as %s, and the cluster answers %v", key, load.JSON(copied[key]), reply)
-	})
+// feedAmidRetirements retires the shelf of a proxy that leaves, and of one that dies. One consumer reads throughout,
+// one sleeps until both shelves are gone, and one begins only then.
+func feedAmidRetirements(r *Run) {
+	const receipts = 15 * time.Second // a shelf is listed for as long as it has some
+	c := r.start(size(4, 3, "--replace-after", "3s", "--retire-after", "5s", "--receipts", receipts.String()))
+	c.Record.Change(func() { c.Record.Receipts = receipts })
+	c.admin("PUT", "/v1/feeds/all", `{"prefix":""}`)
+	l := c.startLoad(100)
+	steady, sleeper := c.consumer("FEED-5", "all", from("oldest")), c.consumer("FEED-5", "all", from("oldest"))
+	stop, sleep := steady.follow(), sleeper.follow()
+	r.sleep(3 * time.Second)
+	sleep()
+	r.sleep(3 * time.Second)
+
+	leaver := c.holder(l.Hot)
+	dead := rig.Any(rig.Without(c.Members(), c.In(leaver.Region)...))
+	leaver.MayExit()
+	c.admin("POST", "/v1/proxies/"+leaver.Name+"/leave?retire=true", "")
+	r.sleep(rand.N(2 * time.Second))
+	heir := rig.Any(rig.Without(c.In(leaver.Region), leaver))
+	rig.Kill(heir)
+	c.startAll(heir)
+	r.need(leaver.AwaitExit(recovery), "%s has not left", leaver)
+	leaver.Forget()
+	rig.Kill(dead)
+	dead.Forget()
+	r.need(r.until(2*recovery, func() bool { return len(c.status().Shelves) == len(c.Members()) }), "the shelves have not retired")
+	c.weather(8 * time.Second)
+	c.becomesWhole("two retirements")
+	c.mustFinish()
+	stop()
+	c.noteReadings(steady.end(), sleeper.end(), c.consumer("FEED-5", "all", from("oldest")).end())
 }
 
-// checkOperations holds all changes, and those after a snapshot, against what the clients were told.
-func (c *cluster) checkOperations(all, afterSnapshot map[string][]change, askedAt time.Duration) {
-	r := c.run
-	for id, parts := range all {
-		r.Check("FEED-1", len(parts) == parts[0].Parts, "operation %s has %d changes, and says %d", id, len(parts), parts[0].Parts)
-		r.Check("FEED-2", len(afterSnapshot[id])%len(parts) == 0, "the snapshot has a part of operation %s", id)
+// feedGap has a consumer sleep through faults, for longer than its feed keeps changes.
+func feedGap(r *Run) {
+	c := r.start(size(4, 2))
+	c.admin("PUT", "/v1/feeds/short", `{"prefix":"","keep_seconds":10}`)
+	c.admin("PUT", "/v1/feeds/long", `{"prefix":""}`)
+	c.startLoad(100)
+	short, long := c.consumer("FEED-4", "short", from("oldest")), c.consumer("FEED-4", "long", from("oldest"))
+	short.Keep = 10 * time.Second
+	for range 3 {
+		short.turn(false)
+		long.turn(false)
 	}
-	for _, op := range c.Record.Ops {
-		parts := all[op.ID]
-		delete(all, op.ID)
-		told := func(outcome record.Outcome) int {
-			return slices.IndexFunc(op.Attempts, func(a record.Attempt) bool { return a.Outcome() == outcome })
-		}
-		success := told(record.Succeeded)
-		if success < 0 {
-			r.Check("FEED-1", len(parts) == 0 || told(record.Unknown) >= 0 && told(record.Rejected) < 0, "the feed has %s, which did not commit", op.ID)
-			continue
-		}
-		for _, key := range op.Write {
-			wrote := func(c change) bool { return c.Key == key && (c.Value == nil || c.Value.By == op.ID) }
-			r.Check("FEED-1", slices.ContainsFunc(parts, wrote), "the feed lacks what %s wrote to %s", op.ID, key)
-		}
-		r.Check("FEED-2", op.Attempts[success].Got > askedAt || afterSnapshot[op.ID] == nil, "the snapshot lacks %s, which had ended before it began", op.ID)
+	r.need(len(short.Pages) > 0 && len(long.Pages) > 0, "a consumer got no cursor")
+	c.weather(30 * time.Second)
+	stop := short.follow()
+	c.weather(6 * time.Second)
+	c.becomesWhole("the weather")
+	c.mustFinish()
+	stop()
+	c.noteReadings(short.end(), long.end())
+	r.need(slices.ContainsFunc(short.Pages, func(p record.Page) bool { return len(p.Gaps) > 0 }), "the consumer got no gap")
+}
+
+// feedFollowers has three consumers share a feed amid faults, and a command copy it to a file, which is killed again and again.
+func feedFollowers(r *Run) {
+	const shares = 3
+	c := r.start(size(4, 2))
+	c.admin("PUT", "/v1/feeds/all", `{"prefix":""}`)
+	c.startLoad(100)
+	file := r.scratch("all.jsonl")
+	follow := func(d time.Duration, flags ...string) (int, string) {
+		return c.CommandFor(d, c.first(), append([]string{"feed", "follow", "all", "--to", file, "--url", c.urls()}, flags...)...)
 	}
-	for id, parts := range all {
-		r.Check("FEED-1", parts[0].Procedure == "pc.fire", "the feed has %s, which nobody sent", id)
+	stops := []func(){c.meanwhile(0, func() { follow(100*time.Millisecond + rand.N(2*time.Second)) })}
+	var sharers []*consumer
+	for share := range shares {
+		k := c.consumer("FEED-6", "all", map[string]any{"from": "oldest", "share": share, "shares": shares})
+		sharers, stops = append(sharers, k), append(stops, k.follow())
+	}
+	c.weather(25 * time.Second)
+	c.becomesWhole("the weather")
+	for _, stop := range stops {
+		stop()
+	}
+	c.mustFinish()
+
+	together := &record.Reading{Promise: "FEED-6", CaughtUp: true}
+	for _, k := range sharers {
+		share := k.end()
+		together.Pages, together.CaughtUp = append(together.Pages, share.Pages...), together.CaughtUp && share.CaughtUp
+	}
+	c.noteReadings(together)
+	code, _ := follow(recovery, "--until-caught-up")
+	c.noteReadings(&record.Reading{Promise: "FEED-7", CaughtUp: code == 0, Pages: []record.Page{c.readLines(file)}})
+}
+
+// readLines takes a follower's file for one page. A line that is torn ends it, so the checker misses the rest.
+func (c *cluster) readLines(file string) record.Page {
+	f, err := os.Open(file)
+	c.run.must(err)
+	defer f.Close()
+	page := record.Page{Got: c.Record.Now()}
+	for lines := json.NewDecoder(f); ; {
+		var line struct {
+			record.Change
+			Gap *record.Gap
+		}
+		if lines.Decode(&line) != nil {
+			return page
+		}
+		if line.Gap != nil {
+			page.Gaps = append(page.Gaps, *line.Gap)
+		} else {
+			page.Changes = append(page.Changes, line.Change)
+		}
 	}
 }

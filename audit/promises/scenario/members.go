@@ -3,9 +3,11 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
+	"promisecheck/record"
 	"promisecheck/rig"
 )
 
@@ -140,15 +142,62 @@ func upgrade(r *Run) {
 	l := c.startLoad(60)
 	c.blameFromNow("OPS-9")
 	for _, program := range []string{r.Fletch, r.Earlier, r.Fletch} {
-		for _, p := range shuffled(c.Members()) {
-			p.Terminate()
-			p.Program = program
-			c.startAll(p)
-			why := c.settle(recovery)
-			r.need(r.Check("OPS-9", why == "" && p.Running(), "after %s changed to %s: %s. %s", p, program, why, p.LastWords()), "the upgrade stopped")
-		}
+		c.install(program, shuffled(c.Members())...)
 		c.servesAndDeploys("OPS-9", "the change to "+program)
 	}
+	c.mustFinish()
+	r.Check("OPS-9", l.Starved.Load() == 0, "%d writes never got a final answer", l.Starved.Load())
+}
+
+func (c *cluster) install(program string, on ...*rig.Proxy) {
+	for _, p := range on {
+		p.Terminate()
+		p.Program = program
+		c.startAll(p)
+		why := c.settle(recovery)
+		c.run.need(c.run.Check("OPS-9", why == "" && p.Running(), "after %s changed to %s: %s. %s", p, program, why, p.LastWords()), "the upgrade stopped")
+	}
+}
+
+// raiseVersion ends an upgrade from the first release under load, and kills the atlas's leader as the version rises.
+func raiseVersion(r *Run) {
+	o := size(3, 2)
+	o.Fletch = r.Earlier
+	c := r.start(o)
+	l := c.startLoad(100)
+	c.blameFromNow("OPS-16")
+	const raise = "/v1/cluster-versions/2/raise"
+	proxies := shuffled(c.Members())
+	last, upgraded := proxies[0], proxies[1]
+	c.install(r.Fletch, proxies[1:]...)
+	reply := upgraded.Do("POST", raise, "")
+	c.demand("OPS-16", "a raise beside an old proxy", reply.Answer, 400, last.Name)
+	c.install(r.Fletch, last)
+	c.demand("OPS-16", "a feed at version 1", upgraded.Do("PUT", "/v1/feeds/all", `{"prefix":""}`).Answer, 400, "version")
+	c.demand("OPS-16", "a new builtin at version 1", upgraded.Do("PUT", "/v1/procedures/dealer", dealer).Answer, 400, "version")
+
+	r.until(patience, func() bool {
+		reply = upgraded.Do("POST", raise, "")
+		return reply.Status == 200
+	})
+	c.demand("OPS-16", "the raise", reply.Answer, 200)
+	leader := c.Named(c.status().AtlasLeader)
+	rig.Kill(leader...)
+	c.startAll(leader...)
+	c.weather(15 * time.Second)
+	c.becomesWhole("the raise")
+	c.demand("OPS-16", "a new builtin at version 2", upgraded.Do("PUT", "/v1/procedures/dealer", dealer).Answer, 200)
+
+	last.Terminate()
+	last.Program, last.Doomed = r.Earlier, true
+	c.startAll(last)
+	var log []byte
+	if last.AwaitExit(failover) {
+		log, _ = os.ReadFile(last.Log)
+	}
+	c.demand("OPS-16", "the old program's last words", record.Answer{Body: string(log[max(0, len(log)-500):])}, 0, "too old")
+	last.Doomed = false
+	c.install(r.Fletch, last)
 	c.mustFinish()
 	r.Check("OPS-9", l.Starved.Load() == 0, "%d writes never got a final answer", l.Starved.Load())
 }

@@ -17,11 +17,6 @@ import (
 	"promisecheck/rig"
 )
 
-func faultNamed(name string) fault {
-	all := slices.Concat(faultsOfProcesses, faultsOfDisks)
-	return all[slices.IndexFunc(all, func(f fault) bool { return f.name == name })]
-}
-
 // TestShortAudit audits the Fletch of this checkout, in a cluster small enough for two cores. It does not time failovers.
 func TestShortAudit(t *testing.T) {
 	if testing.Short() {
