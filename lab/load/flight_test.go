@@ -272,5 +272,10 @@ func TestLoadingTurnsFromAProxyThatServesNothing(t *testing.T) {
 		if err := s.Load(t.Context()); err != nil || s.Now() < loyalty || s.Now() > 2*loyalty {
 			t.Errorf("ended after %v with %v", s.Now(), err)
 		}
+		for _, r := range s.records(t) {
+			if r.Outcome.Status != object.Succeeded {
+				t.Fatalf("recorded %+v", r)
+			}
+		}
 	})
 }
