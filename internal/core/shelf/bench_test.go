@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -36,4 +37,46 @@ func BenchmarkWholeState(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkCommitOfVisits applies a sale's entries as a leader does: long after it made them, and so with cold caches.
+func BenchmarkCommitOfVisits(b *testing.B) {
+	const parcels, carts, forwardsLast = 25, 3, 200
+	s, other := withBuckets(), make([]byte, 64<<20)
+	for n := range 10_000 {
+		apply(s, shelf.Change{Allocate: object.Key(fmt.Sprintf("cart/%d@osaka", n))})
+	}
+	for range 100 {
+		s.Objects.Pack()
+	}
+	name := func(entry, parcel, cart int) object.Key {
+		return object.Key(fmt.Sprintf("cart/%d@frankfurt", (entry*parcels+parcel)*carts+cart))
+	}
+	var took time.Duration
+	for n := 0; b.Loop(); n++ {
+		var entry shelf.Entry
+		for p := range parcels {
+			lane := shelf.Lane{Peer: object.ShelfID(2 + p)}
+			take, give := &shelf.Parcel{Giver: lane.Peer, Taker: 1, Number: uint64(n + 1)}, &shelf.Give{Lane: lane}
+			var drop []object.Arrow
+			for c := range carts {
+				take.Objects = append(take.Objects, &object.Object{Key: name(n, p, c), Home: lane.Peer, Receipts: []object.Receipt{receipt(1000, 1)}})
+				drop = append(drop, object.Arrow{Key: name(n-forwardsLast, p, c), Place: object.Place{Shelf: lane.Peer, Moves: 1}})
+				if cart := name(n-1, p, c); n > 0 {
+					expiry := &shelf.Schedule{Key: cart, FollowUp: &object.FollowUp{Call: &object.Call{}, Keys: []object.Key{cart}}}
+					entry = append(entry, write(cart, []byte("1"), 1), record(cart, receipt(2000, 1)), shelf.Change{Schedule: expiry})
+					give.Objects = append(give.Objects, shelf.Transfer{Key: cart})
+				}
+			}
+			entry = append(entry, shelf.Change{Take: take}, shelf.Change{Give: give}, shelf.Change{DropForwards: drop})
+			entry = append(entry, shelf.Change{Forget: &shelf.Through{Lane: lane, Number: uint64(n)}})
+		}
+		for i := 0; i < len(other); i += 64 {
+			other[i]++
+		}
+		began := time.Now()
+		s.ApplyAll(entry)
+		took += time.Since(began)
+	}
+	b.ReportMetric(float64(took)/float64(b.N*parcels*carts), "ns/visit")
 }

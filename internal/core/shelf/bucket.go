@@ -81,9 +81,12 @@ func (s *State) updateDirectory(arrows []object.Arrow) {
 }
 
 func (s *State) dropForwards(arrows []object.Arrow) {
-	for _, a := range arrows {
-		if s.Forwards.Get(a.Key) == a.Place {
-			s.Forwards.delete(a.Key)
+	for part := range slices.Chunk(arrows, PrefetchAtOnce) {
+		s.PrefetchForwards(len(part), func(i int) object.Key { return part[i].Key })
+		for _, a := range part {
+			if s.Forwards.Get(a.Key) == a.Place {
+				s.Forwards.delete(a.Key)
+			}
 		}
 	}
 }

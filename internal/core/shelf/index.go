@@ -14,7 +14,7 @@ import (
 // removes it, and leaves a new forward. Here all those steps share one cache line, where two of Go's maps would take four.
 //
 // It probes linearly. Invariants:
-//   - len(cells) is a power of two, and at least half of them are empty. The zero value has none.
+//   - len(cells) is a power of two, and at least half of them are empty.
 //   - No empty cell lies between a cell's home and where it is.
 type index struct {
 	cells []cell
@@ -43,16 +43,31 @@ func hashOf(key object.Key, kind keyHash) keyHash {
 
 const leastCells = 16
 
+func newIndex() *index { return &index{cells: make([]cell, leastCells)} }
+
 // candidates yields the positions that are kept under a hash. The caller must compare their keys.
 func (x *index) candidates(hash keyHash) func(yield func(int32) bool) {
 	return func(yield func(int32) bool) {
 		mask := len(x.cells) - 1
-		for i := int(hash) & mask; i < len(x.cells) && x.cells[i].hash != 0; i = (i + 1) & mask {
+		for i := int(hash) & mask; x.cells[i].hash != 0; i = (i + 1) & mask {
 			if x.cells[i].hash == hash && !yield(x.cells[i].at) {
 				return
 			}
 		}
 	}
+}
+
+// home is the cell at which a search for a hash begins.
+func (x *index) home(hash keyHash) cell { return x.cells[int(hash)&(len(x.cells)-1)] }
+
+// first is the first cell of either kind with a hash, or an empty one.
+func (x *index) first(hash keyHash) cell {
+	mask := len(x.cells) - 1
+	i := int(hash) & mask
+	for x.cells[i].hash != 0 && x.cells[i].hash&^(ofObject|ofForward) != hash {
+		i = (i + 1) & mask
+	}
+	return x.cells[i]
 }
 
 // seek returns the first cell like one, from a hash's home on. There must be one.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAnIndexFindsExactlyItsCellsAsItGrowsAndShrinks(t *testing.T) {
-	var x index
+	x := newIndex()
 	var model []cell
 	random := rand.New(rand.NewPCG(1, 2))
 	for round, addShare := range []float64{0.9, 0.5, 0.05} {

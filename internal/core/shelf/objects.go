@@ -55,7 +55,7 @@ const (
 	largestPacked = 16 << 10
 )
 
-func newObjects() *Objects { return &Objects{index: &index{}} }
+func newObjects() *Objects { return &Objects{index: newIndex()} }
 
 // find returns nil unless an object is here and unpacked.
 func (t *Objects) find(key object.Key) *unpacked {
