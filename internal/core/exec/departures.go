@@ -26,6 +26,9 @@ type group struct {
 // Has reports whether an object is listed.
 func (d *Departures) Has(key object.Key) bool { return d.keys[key] }
 
+// HasFor reports whether any object is listed for a shelf, which has then been found able to take a parcel.
+func (d *Departures) HasFor(to object.ShelfID) bool { return d.transfers[to] != nil }
+
 // Add lists an object that should go to another shelf.
 func (d *Departures) Add(to object.ShelfID, transfer shelf.Transfer) {
 	d.mark(transfer.Key)

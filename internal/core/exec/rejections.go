@@ -236,7 +236,7 @@ func (x *rejections) reject(call *doomedCall) (ended bool) {
 	x.Node.Called(r.Op.Call, object.Rejected, "")
 	x.followUps.Store(r.Op, &effects.Outcome)
 	x.Leader.Union(slices.DeleteFunc(slices.Clone(r.Op.Keys), x.Lacks))
-	x.receipts.record(operationOf(r, effects.Ends), receiptID(r.Op), &effects.Outcome)
+	x.receipts.record(operationOf(r, effects.Ends), receiptID(r.Op), &effects.Outcome, 0)
 	answer := x.answer(r, effects.Outcome)
 	answer.Gather = x.Env.Now - call.since
 	x.reply(r, answer)

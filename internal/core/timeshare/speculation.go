@@ -42,6 +42,9 @@ type Speculation struct {
 	plan   *Plan  // nil if there is none, or after a miss
 	spent  *Plan  // an earlier one, all of whose guesses the helper has finished with
 	turn   int    // the plan's first guess whose turn has not come
+
+	hit            *object.Operation // the last that was guessed right
+	hitFingerprint object.Fingerprint
 }
 
 // Plan is some calls, in the order in which they are expected to run. Once it has started,
@@ -65,6 +68,8 @@ type guess struct {
 	taken   []takenValue // with ctx.need, beyond those
 	effects object.Effects
 	cost    procedure.Cost
+
+	fingerprint object.Fingerprint // for its receipt
 }
 
 func (g *guess) costly() bool { return g.cost.Exhausted || g.cost.Time > CheapTime }
@@ -142,6 +147,7 @@ func (p *Plan) step(clock procedure.Clock) bool {
 	if g.costly() {
 		return false
 	}
+	g.fingerprint = g.call.Op.ReceiptFingerprint()
 	needed, named := g.effects.Outcome.Found, len(g.call.Op.Named())
 	for _, key := range needed {
 		if !g.effects.Lacking && !slices.Contains(g.call.Op.Keys, key) {
@@ -237,7 +243,16 @@ func (s *Speculation) take(c Call, values []object.Value) *guess {
 		return nil // it needs an object that the plan lacks, and may well leave the plan's as they are
 	}
 	s.Hits++
+	s.hit, s.hitFingerprint = c.name(), g.fingerprint
 	return g
+}
+
+// Fingerprint is that of the receipt of an operation that has just run, if the helper has worked it out, and otherwise 0.
+func (s *Speculation) Fingerprint(asked *object.Operation) object.Fingerprint {
+	if s.hit != asked {
+		return 0
+	}
+	return s.hitFingerprint
 }
 
 // matches reports whether the guess ran on all that its call depends on. An outcome has the
