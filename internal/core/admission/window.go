@@ -39,6 +39,8 @@ const (
 // spare, which evens their rates out. A higher priority waits less, so its windows stay open while
 // those of the lower ones close, at all origins alike.
 //
+// A queue that has gone cannot show how much room there is. So below half of the target, a window returns by degrees to doubling.
+//
 // It cannot cut to no purpose, since a holder with a queue is never idle. Silence is no such signal: a holder
 // that was stopped or replaced has a backlog to work off, and needs its windows wide.
 type Window struct {
@@ -97,11 +99,9 @@ func (w *Window) Use() float64 {
 // Enter counts a request, until it is Answered or Lost, or Leaves.
 func (w *Window) Enter() { w.underWay++ }
 
-// Reenter counts a lost request again, as it goes to a new leader. It keeps the room that its loss has made, since a leader
-// works off a whole window before its first answers have committed. The waits that follow then shrink the window
-// from what was really under way, and so only to what the holder can take.
-func (w *Window) Reenter() {
-	w.underWay++
+// Reopen adds a place for a request that goes to a new leader, so the window at most doubles. That leader works
+// off a whole window before its first answers have committed, and would then idle while the line expires.
+func (w *Window) Reopen() {
 	w.size++
 	w.stuck, w.fullAt = false, 0
 }
@@ -117,7 +117,8 @@ func (w *Window) Answered(trip, wait, now time.Duration) {
 		// A near origin hears of a change sooner, but must not act on it before the queue can have followed.
 		period := float64(max(w.trip, Target))
 		pace := float64(w.trip) / period
-		change = float64(w.target-wait)/period + spare*pace*pace/w.size
+		emptiness := max(2*change-1, 0)
+		change = float64(w.target-wait)/period + (spare/w.size+emptiness)*pace*pace
 	}
 	if change < 0 || w.size < w.first+2*float64(w.underWay) {
 		w.size = max(w.size+max(change, -deepestCut), leastSize)

@@ -124,6 +124,7 @@ func (t *tracker) Resend() {
 	if at, needed := t.Wake(); needed && t.env.Now >= at {
 		t.retries.dueAt = 0
 		t.resend()
+		t.windows.fill()
 	}
 }
 
