@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -8,12 +9,13 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// overload offers a line twice what it serves for ten seconds, and returns the sorted waits. Whoever is refused returns when she is told.
+// overload offers a line twice what it serves for ten seconds, and returns the sorted waits. Whoever is refused returns as the clients do.
 func overload(claimOf func(n int) Claim) (waits []time.Duration) {
 	const gap, offered = 10 * time.Millisecond, 2000
 	var l Line[int]
 	var absent Absentees
 	due := func(n int) time.Duration { return start + time.Duration(n/2)*gap }
+	jitter := rand.New(rand.NewPCG(1, 2))
 	coming := map[time.Duration][]int{}
 	for n := range offered {
 		coming[due(n)] = append(coming[due(n)], n)
@@ -22,7 +24,7 @@ func overload(claimOf func(n int) Claim) (waits []time.Duration) {
 		refuse := func(w Waiter[int]) {
 			away := l.Hopeless(w.Claim)
 			absent.Add(w.Claim, w.Since, now+away)
-			back := now + away.Truncate(time.Second) + time.Second
+			back := now + away.Truncate(time.Second) + time.Second + gap*time.Duration(jitter.IntN(100))
 			coming[back] = append(coming[back], w.Request)
 		}
 		for _, n := range coming[now] {
@@ -53,7 +55,7 @@ func TestABacklogIsServedOldestFirst(t *testing.T) {
 		"users":     func(n int) Claim { return user(object.Caller(n), WriteCost) },
 		"a service": func(n int) Claim { return Claim{Cost: WriteCost, Operation: object.NewOpID(object.Millis(n), 0, 0)} },
 	} {
-		if longest := slices.Max(overload(claimOf)); longest > 12*time.Second {
+		if longest := slices.Max(overload(claimOf)); longest > 13*time.Second {
 			t.Errorf("%s waited up to %v", name, longest)
 		}
 	}

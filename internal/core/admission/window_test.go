@@ -289,3 +289,20 @@ func TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain(t *testing.T) {
 		t.Errorf("it got %d", sent)
 	}
 }
+
+func TestAFarWindowGrowsBackQuicklyOnceTheQueueHasGone(t *testing.T) {
+	const trip = 400 * time.Millisecond
+	w := newWindow(object.Low)
+	for range 4 * memory {
+		w.Heard(trip, 2*Target, start)
+	}
+	for range FirstSize {
+		for w.HasRoom() {
+			w.Enter()
+		}
+		w.Answered(trip, Target/10, start+trip)
+	}
+	if w.size < 2*FirstSize {
+		t.Errorf("in a round trip it grew from %d to %.1f", FirstSize, w.size)
+	}
+}

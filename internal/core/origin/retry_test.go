@@ -115,3 +115,37 @@ func TestAWindowIsOpenToANewLeaderBeforeThatHasAnswered(t *testing.T) {
 		t.Errorf("there is room for %d", room)
 	}
 }
+
+func TestAQuickFailoverOpensAWindowAndItsBacklogDoesNotShrinkIt(t *testing.T) {
+	const failover = 600 * time.Millisecond
+	b := newBurst(admission.FirstSize)
+	b.advance(failover)
+	for _, r := range b.sent {
+		r.leaderChanged, r.resendAt = true, 0
+	}
+	if b.resend(); !b.window.HasRoom() {
+		t.Error("the news made no room")
+	}
+	for _, r := range b.sent {
+		b.Hear(r.id, &wire.Answer{Waited: failover})
+	}
+	if b.window.Enter(); b.window.Use() > 0.5/admission.FirstSize {
+		t.Errorf("the window has shrunk to %.1f", 1/b.window.Use())
+	}
+}
+
+func TestARefusedRequestReturnsAheadOfNewcomers(t *testing.T) {
+	b := newBurst(admission.FirstSize)
+	var served []object.Caller
+	claimOf := func(caller object.Caller) admission.Claim {
+		return admission.Claim{Priority: object.Normal, Caller: caller, User: true, Cost: admission.WriteCost}
+	}
+	b.windows.fullRefusal(b.window, claimOf(2), b.env.Now)
+	b.env.Now += time.Second
+	for caller := range object.Caller(3) {
+		b.windows.apply(b.window, claimOf(caller), span{b.env.Now, b.env.Now + time.Minute}, func(place, *wire.Answer) { served = append(served, caller) })
+	}
+	if b.windows.leave(&b.sent[0].place); len(served) != 1 || served[0] != 2 {
+		t.Errorf("the first place went to %v", served)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halden-market/fletch/internal/core/fitness"
 )
 
 func (g *group) suspect(dead id, by ...id) {
@@ -136,5 +138,17 @@ func TestTurnsBeginAfterTheLastLeader(t *testing.T) {
 	g.crash(1)
 	if leader := g.leader(2, 3, 4, 5); leader != 2 {
 		t.Fatalf("%d leads", leader)
+	}
+}
+
+func TestUnfitVotersThatAloneHaveTheLogDoNotWaitForTheirTurn(t *testing.T) {
+	g := five(t)
+	behind := g.isolate(4, 5)
+	g.commit(1, "x")
+	g.crash(1)
+	behind.end()
+	g.node(2).host.Fitness, g.node(3).host.Fitness = fitness.Unfit, fitness.Unfit
+	if !g.within(2*time.Second, func() bool { return g.node(2).LeaderTerm()+g.node(3).LeaderTerm() != 0 }) {
+		t.Error("neither leads")
 	}
 }
