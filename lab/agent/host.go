@@ -60,7 +60,7 @@ type Death struct {
 
 // Host keeps a machine's proxies.
 type Host struct {
-	steal stealMeter
+	steal StealMeter
 	agent *Agent
 
 	// creating guards created, which is nil unless Create has made the cluster here.

@@ -33,7 +33,7 @@ type meter struct {
 func (h *Host) Measure(_ None, costs *[]report.Cost) error {
 	proxies := h.all()
 	*costs = make([]report.Cost, len(proxies))
-	stolen := h.steal.read()
+	stolen := h.steal.Read()
 	var all sync.WaitGroup
 	for i, p := range proxies {
 		all.Go(func() {

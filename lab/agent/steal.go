@@ -6,14 +6,14 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// stealMeter measures how much of the processor time that a virtual machine wanted went to others on its host.
-type stealMeter struct {
+// StealMeter measures how much of the processor time that a virtual machine wanted went to others on its host.
+type StealMeter struct {
 	mu             sync.Mutex
 	stolen, wanted float64 // at the last reading
 }
 
-// read returns that share since the last call, or 0 where the system does not tell.
-func (m *stealMeter) read() float64 {
+// Read returns that share since the last call, or 0 where the system does not tell.
+func (m *StealMeter) Read() float64 {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0
@@ -25,7 +25,7 @@ func (m *stealMeter) read() float64 {
 	return m.note(stat.CPUTotal)
 }
 
-func (m *stealMeter) note(cpu procfs.CPUStat) (share float64) {
+func (m *StealMeter) note(cpu procfs.CPUStat) (share float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	wanted := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal

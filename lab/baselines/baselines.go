@@ -20,6 +20,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fleet"
 	"github.com/halden-market/fletch/lab/followups"
 	"github.com/halden-market/fletch/lab/invariants"
@@ -145,17 +146,21 @@ func readPhases(ctx context.Context, start time.Time, driver *load.Driver, site 
 	if !fleet.Sleep(ctx, time.Until(start)) {
 		return nil
 	}
+	var steal agent.StealMeter
+	steal.Read()
 	done, used := driver.Progress(), site.usage()
 	for i := range config.Layout.Phases {
 		if !fleet.Sleep(ctx, time.Until(start.Add(config.Layout.Start(i+1)))) {
 			return nil
 		}
 		doneBefore, usedBefore := done, used
+		stolen := steal.Read()
 		done, used = driver.Progress(), site.usage()
 		lately := runner.Reading{Phase: i, Progress: done, Costs: slices.Clone(used)}
 		lately.Add(&doneBefore, -1)
 		for server := range used {
 			lately.Costs[server].CPU -= usedBefore[server].CPU
+			lately.Costs[server].Stolen = stolen
 		}
 		phases = append(phases, lately.Costs)
 		if config.PhaseEnded != nil {

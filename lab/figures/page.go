@@ -31,7 +31,7 @@ type page struct {
 
 // Make returns the page and its plots, by their paths in the repository.
 func Make(repository fs.FS) (map[string][]byte, error) {
-	folder, err := readFolder(repository, ReportsPath)
+	folder, err := ReadFolder(repository, ReportsPath)
 	if err != nil {
 		return nil, err
 	}

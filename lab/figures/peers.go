@@ -1,98 +1,118 @@
 package figures
 
 import (
-	"maps"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/halden-market/fletch/lab/baselines"
 	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/summary"
 )
 
 var repeatSuffix = regexp.MustCompile(`-\d+$`)
 
-// unrepeated is the name that a file shares with its repeats.
-func (f File) unrepeated() string { return repeatSuffix.ReplaceAllString(f.Name, "") }
+// trial is the name that a run shares with its repeats.
+func (s Summary) trial() string { return repeatSuffix.ReplaceAllString(s.Name, "") }
 
-// compared are the figures by which the page sets Fletch beside its peers.
-var compared = []goal{
-	{text: "checkouts' p99, ms", figure: in(last, checkoutP99)},
-	{text: "their median, ms", figure: in(last, func(p *report.Phase) report.Figure { return p.CheckoutP50Ms })},
-	{text: "processor time for an operation, µs", figure: in(last, func(p *report.Phase) report.Figure { return p.CPUUsPerOp })},
-	{text: "the sale's writes a second", figure: in(last, saleWrites), atLeast: true},
-	{text: "never answered", figure: neverAnswered},
+// yardstick is a figure by which the page sets Fletch beside other systems.
+type yardstick struct {
+	column summary.Column
+	goal
 }
 
-// match is the repeats of one comparison.
-type match struct {
-	links []string
-	runs  map[string]Runs // by system
+var yardsticks = []yardstick{
+	{summary.P99, goal{text: "**all checkouts, p99 ms**"}},
+	{summary.P50, goal{text: "their median"}},
+	{summary.RegionalP99, goal{text: "regional checkouts, p99"}},
+	{summary.RemoteP99, goal{text: "remote checkouts, p99"}},
+	{summary.ReadP50, goal{text: "regional reads, median"}},
+	{summary.CPU, goal{text: "processor time for an operation, µs"}},
+	{summary.SaleWrites, goal{text: "sales' writes a second", atLeast: true}},
+	{summary.Saturated, goal{text: "operations a second", atLeast: true}},
+	{summary.OpsPerCoreS, goal{text: "for each core-second used", atLeast: true}},
+	{summary.Unanswered, goal{text: "never answered"}},
+	{summary.Stolen, goal{text: "time stolen by the host, %", remark: true}},
+	{summary.Warnings, goal{text: "warnings about the measurement", remark: true}},
 }
 
-func (m *match) add(c Comparison) {
-	link := c.link("run " + strconv.Itoa(len(m.links)+1))
-	for _, e := range c.Entries {
-		if e.Report == nil {
-			e.Report = &report.Report{} // which counts as failed
+// worst is a system's worst figure, if any of its runs has one.
+func (y yardstick) worst(runs []Summary) (worst report.Figure, measured bool) {
+	for _, r := range runs {
+		if figure, has := r.Figures[y.column]; has && (!measured || y.missedBy(figure, worst)) {
+			worst, measured = figure, true
 		}
-		if e.Report.GeneratorLate != "" {
-			link += " (the load came late to " + e.System + ")"
-		}
-		m.runs[e.System] = append(m.runs[e.System], Run{c.File, e.Report})
 	}
-	m.links = append(m.links, link)
+	return worst, measured
 }
 
-// cells has each system's worst figure, in bold if that is better than Fletch's. It is nil if all are zero.
-func (m *match) cells(g goal, systems []string) (cells []string) {
-	ours, _ := g.worst(m.runs[baselines.Fletch])
+func hasVerdict(runs []Summary, verdict summary.Verdict) bool {
+	return slices.ContainsFunc(runs, func(r Summary) bool { return r.Verdict == verdict })
+}
+
+// cells has each system's worst figure, in bold if that is better than Fletch's. It is nil if none is above zero.
+func (y yardstick) cells(bySystem map[string][]Summary, systems []string) (cells []string) {
+	ours, played := y.worst(bySystem[baselines.Fletch])
+	telling := false
 	for _, system := range systems {
-		runs := m.runs[system]
-		switch theirs, _ := g.worst(runs); {
-		case len(runs) == 0:
-			cells = append(cells, "")
-		case runs.failed():
-			cells = append(cells, "failed")
-		case len(m.runs[baselines.Fletch]) > 0 && !theirs.IsEndless() && g.missedBy(ours, theirs):
-			cells = append(cells, "**"+number(theirs)+"**")
-		default:
-			cells = append(cells, number(theirs))
+		runs := bySystem[system]
+		theirs, measured := y.worst(runs)
+		cell, failed := number(theirs), hasVerdict(runs, summary.Failed)
+		switch {
+		case failed:
+			cell = "failed"
+		case !measured:
+			cell = ""
+		case y.remark:
+		case played && !theirs.IsEndless() && y.missedBy(ours, theirs):
+			cell = "**" + cell + "**"
 		}
+		if measured && !y.remark && !failed && !hasVerdict(runs, summary.OK) {
+			cell += " (not checked)"
+		}
+		cells = append(cells, cell)
+		telling = telling || theirs > 0 || failed && y.column == summary.Unanswered
 	}
-	if !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && cell != "0" }) {
+	if !telling {
 		return nil
 	}
 	return cells
 }
 
-// Peers is a table of all comparisons.
+// Peers is a table of all comparisons and summaries, with a column for each system.
 func (p *page) Peers() string {
-	matches, systems := map[string]*match{}, []string{baselines.Fletch}
+	all := slices.Clone(p.Summaries)
 	for _, c := range p.Comparisons {
-		name := c.unrepeated()
-		if matches[name] == nil {
-			matches[name] = &match{runs: map[string]Runs{}}
-		}
-		matches[name].add(c)
-		for _, e := range c.Entries {
-			systems = append(systems, e.System)
-		}
+		all = append(all, summariesIn(c.File, summary.OfComparison(c.Name, c.Comparison, last))...)
+	}
+	systems, trials := []string{baselines.Fletch}, slices.Clone(p.called)
+	for _, r := range all {
+		systems, trials = append(systems, r.System), append(trials, r.trial())
 	}
 	systems = distinct(systems)
 	var rows [][]string
-	for _, name := range slices.Sorted(maps.Keys(matches)) {
-		m := matches[name]
-		title := p.title(name) + ": " + strings.Join(slices.Concat(m.links, m.runs[baselines.Fletch].commits()), ", ")
-		for _, g := range compared {
-			if cells := m.cells(g, systems); cells != nil {
-				rows = append(rows, append([]string{title, g.text}, cells...))
-				title = ""
-			}
-		}
+	for _, name := range distinct(trials) {
+		runs := slices.DeleteFunc(slices.Clone(all), func(r Summary) bool { return r.trial() != name })
+		rows = append(rows, besideEachOther(p.title(name), runs, systems)...)
 	}
 	return table(append([]string{"What is played", ""}, systems...), rows)
+}
+
+func besideEachOther(title string, runs []Summary, systems []string) (rows [][]string) {
+	bySystem := map[string][]Summary{}
+	var links []string
+	for _, r := range runs {
+		bySystem[r.System] = append(bySystem[r.System], r)
+		links = append(links, r.file.link(r.file.Name))
+	}
+	title += " (" + strings.Join(distinct(links), ", ") + ")"
+	for _, y := range yardsticks {
+		if cells := y.cells(bySystem, systems); cells != nil {
+			rows = append(rows, append([]string{title, y.text}, cells...))
+			title = ""
+		}
+	}
+	return rows
 }
 
 // Capacity is a table of all searches for a core's capacity. One whose check failed has no speed.

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -18,6 +19,7 @@ import (
 	"github.com/halden-market/fletch/lab/baselines"
 	"github.com/halden-market/fletch/lab/capacity"
 	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/summary"
 )
 
 // File is one file under reports/.
@@ -75,6 +77,19 @@ type Capacity struct {
 	*capacity.Result
 }
 
+// Summary is a row of `fletch-lab summarize`, and the file that has it.
+type Summary struct {
+	summary.Row
+	file File
+}
+
+func summariesIn(file File, rows []summary.Row) (all []Summary) {
+	for _, row := range rows {
+		all = append(all, Summary{row, file})
+	}
+	return all
+}
+
 // Text is any other file.
 type Text struct {
 	File
@@ -86,13 +101,15 @@ type Folder struct {
 	Runs        Runs
 	Comparisons []Comparison
 	Capacities  []Capacity
+	Summaries   []Summary
 	Texts       []Text
 }
 
 // Runs are sorted by name.
 type Runs []Run
 
-func readFolder(files fs.FS, root string) (*Folder, error) {
+// ReadFolder reads all the files under a root.
+func ReadFolder(files fs.FS, root string) (*Folder, error) {
 	f := &Folder{}
 	err := fs.WalkDir(files, root, func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || strings.HasPrefix(entry.Name(), ".") || entry.Name() == "README.md" {
@@ -124,12 +141,16 @@ func (f *Folder) add(files fs.FS, name string) error {
 	base := strings.TrimSuffix(path.Base(name), ".gz")
 	extension := path.Ext(base)
 	file := File{name, strings.TrimSuffix(base, extension)}
-	if extension != ".json" && extension != ".jsonl" { // such as a log, which may be large
+	if extension != ".json" && extension != ".jsonl" && extension != ".csv" { // such as a log, which may be large
 		f.Texts = append(f.Texts, Text{File: file})
 		return nil
 	}
 	data, err := unpack(files, name)
 	if err != nil {
+		return err
+	}
+	if rows, err := summary.Read(bytes.NewReader(data)); !errors.Is(err, summary.ErrNoSummary) {
+		f.Summaries = append(f.Summaries, summariesIn(file, rows)...)
 		return err
 	}
 	var fields map[string]json.RawMessage

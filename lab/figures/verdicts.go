@@ -20,7 +20,7 @@ const (
 
 // Goals sets the goals for bad days beside all reports in a folder and its subfolders, as Markdown.
 func Goals(folder fs.FS) (string, error) {
-	all, err := readFolder(folder, ".")
+	all, err := ReadFolder(folder, ".")
 	if err != nil {
 		return "", err
 	}

@@ -175,6 +175,8 @@ type Adjustment struct {
 	Rate float64 `json:"rate,omitempty"`
 	// Seconds multiplies the length of phases and the times of faults.
 	Seconds float64 `json:"seconds,omitempty"`
+	// HoldFor replaces the seconds after which a hold expires.
+	HoldFor float64 `json:"hold_for,omitempty"`
 	Seed    uint64  `json:"seed,omitempty"`
 }
 
@@ -194,6 +196,9 @@ func (w *Workload) Adjust(a Adjustment) *Workload {
 	out.Phases = slices.Clone(w.Phases)
 	for i := range out.Phases {
 		out.Phases[i].adjust(speed, stretch)
+		if a.HoldFor > 0 {
+			out.Phases[i].HoldFor = a.HoldFor
+		}
 	}
 	return &out
 }

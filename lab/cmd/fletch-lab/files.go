@@ -17,12 +17,13 @@ func addAdjustment(set *pflag.FlagSet, adjust *workload.Adjustment) {
 	set.Float64Var(&adjust.Scale, "scale", 1, "multiply rates and the numbers of events and carts, but not sales")
 	set.Float64Var(&adjust.Rate, "rate", 0, "replace the highest rate of any phase; the others keep their ratio to it")
 	set.Float64Var(&adjust.Seconds, "seconds", 1, "multiply the lengths of phases and the times of any faults")
+	set.Float64Var(&adjust.HoldFor, "hold-for", 0, "the `seconds` after which holds expire, so that a short run has expiries too")
 	set.Uint64Var(&adjust.Seed, "seed", 0, "replace the workload's seed")
 }
 
 func readAdjusted(path string, adjust workload.Adjustment) (*workload.Workload, error) {
-	if adjust.Scale <= 0 || adjust.Seconds <= 0 || adjust.Rate < 0 {
-		return nil, errors.New("--scale, --rate and --seconds must be above 0")
+	if adjust.Scale <= 0 || adjust.Seconds <= 0 || adjust.Rate < 0 || adjust.HoldFor < 0 {
+		return nil, errors.New("--scale, --rate, --seconds and --hold-for must be above 0")
 	}
 	w, err := readOrDraw(path)
 	if err != nil {
