@@ -84,11 +84,11 @@ func (s side) outweighs(other side) bool {
 // portable reports whether the objects that a request has seen should go along
 // to another shelf of the region, unasked, to meet those that it has not. That saves a
 // step if the guess is right, so it is done when they are light and few.
-func portable(hints []wire.ObjectHint, there object.ShelfID) bool {
+func portable(hints []wire.ObjectHint) bool {
 	balance := 0
 	for _, s := range hints {
 		switch {
-		case !s.Seen || on("C") && s.Place.Shelf == there:
+		case !s.Seen:
 			balance++
 		case s.Rate >= access.Busy:
 			return false

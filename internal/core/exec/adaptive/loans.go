@@ -88,6 +88,16 @@ func (p *policy) requestLent(r *wire.OpRequest, l *loan) {
 	l.waiting = append(l.waiting, r)
 }
 
+// sendAhead sends a want on behalf of a taker that its request has yet to reach. If the object is lent to that very shelf
+// for another operation, it will have left again by then, so the want waits here for its return.
+func (p *policy) sendAhead(want *wire.Want) {
+	if l := p.loans[want.Route.Key]; l != nil && !l.final && l.borrower == want.Taker && l.age != want.Age {
+		l.waiting = append(l.waiting, want)
+		return
+	}
+	p.Node.Route(want)
+}
+
 // wantLent takes a want for an object that this shelf has lent.
 func (p *policy) wantLent(want *wire.Want, l *loan, borrowed object.Place) {
 	switch {
