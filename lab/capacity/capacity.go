@@ -3,6 +3,7 @@
 package capacity
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/runner"
 	"github.com/halden-market/fletch/lab/workload"
@@ -64,10 +66,10 @@ func Stairs(w *workload.Workload, proxies int, first float64) *workload.Workload
 	return out
 }
 
-// Steady is that traffic at one rate, with its own holds. By its last phase those of 20 s expire as fast as they are made.
+// Steady is that traffic at one rate, with its own holds. By its last phase they expire as fast as they are made.
 func Steady(w *workload.Workload, proxies int, rate float64) *workload.Workload {
 	out, usual := sized(w, proxies)
-	out.Phases = append(out.Phases, warmUp(usual, rate), phase(usual, 20, rate), phase(usual, 10, rate))
+	out.Phases = append(out.Phases, warmUp(usual, rate), phase(usual, cmp.Or(usual.HoldFor, shop.HoldTime.Seconds()), rate), phase(usual, 10, rate))
 	return out
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/lab/baselines"
 	"github.com/halden-market/fletch/lab/capacity"
 	"github.com/halden-market/fletch/lab/report"
+	"github.com/halden-market/fletch/lab/summary"
 )
 
 func check(t *testing.T, err error) {
@@ -145,5 +146,19 @@ func TestAPeerThatWinsIsBoldAndAWrongSystemHasNoSpeed(t *testing.T) {
 		"reports/capacity-2.json":  file(t, capacity.Result{Saturated: capacity.Step{OpsPerCoreS: 777}, Check: wrong}),
 	}, map[string][]string{PagePath: {
 		"operation, µs | 200 | **150** | 900 | failed | failed |", "capacity-1.json) | 5,000 | new; late |", "capacity-2.json) | **failed** |",
+	}})
+}
+
+func TestSummariesShowEachSystemsWorstRunAndWhatWasNotChecked(t *testing.T) {
+	row := func(name, system string, verdict summary.Verdict, rate, stolen report.Figure) summary.Row {
+		return summary.Row{Name: name, System: system, Verdict: verdict, Figures: map[summary.Column]report.Figure{summary.Saturated: rate, summary.Stolen: stolen}}
+	}
+	var text bytes.Buffer
+	check(t, summary.Write(&text, []summary.Row{
+		row("trial-1", baselines.Fletch, summary.OK, 900, 0), row("trial-2", baselines.Fletch, summary.OK, 500, 15),
+		row("trial-1", "rival", summary.Unchecked, 600, 1), row("trial-1", "wrong", summary.Failed, 999, 0),
+	}))
+	expectMade(t, fstest.MapFS{"reports/series.csv": {Data: text.Bytes()}, "reports/seats.csv": {Data: []byte("seat\n1\n")}}, map[string][]string{PagePath: {
+		"(../reports/series.csv)) | operations a second | 500 | **600** (not checked) | failed |", "host, % | 15.0 | 1.00 | failed |", "[seats](../reports/seats.csv)",
 	}})
 }

@@ -61,7 +61,7 @@ idle cores. See lab/README.md.`,
 	set.Float64Var(&f.start, "start", 0, "the first rate (default 1500 for each of those cores)")
 	set.BoolVar(&f.noCheck, "no-check", false, "stop after the search")
 	set.StringVar(&f.system, "system", baselines.Fletch, "or etcd, postgres or postgres-regional, whose servers then get the proxies' cores")
-	for _, name := range []string{"seed", "report", "shop", "jwt", "direct", "placement", "replicas", "tls", "fletch", "dir"} {
+	for _, name := range []string{"seed", "hold-for", "report", "shop", "jwt", "direct", "placement", "replicas", "tls", "fletch", "dir"} {
 		set.AddFlag(ofRun.Flags().Lookup(name))
 	}
 	root.AddCommand(command)

@@ -36,7 +36,7 @@ func (s farSale) sell(d time.Duration) {
 }
 
 func (s farSale) begin() {
-	s.sell(2*time.Second)
+	s.sell(2 * time.Second)
 	s.write(s.buyer, saleKey)
 	s.sell(time.Second)
 }
