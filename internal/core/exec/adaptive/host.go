@@ -2,6 +2,7 @@ package adaptive
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/exec/access"
@@ -40,6 +41,17 @@ func Host(hints []wire.ObjectHint, view *atlas.View, load func(object.ShelfID) f
 		}
 	}
 	return best.shelf
+}
+
+// preferHot replaces a host that has nothing hot with the shelf of an object that the origin knows to be hot.
+// Host underrates that shelf, whose remote operations the request has not seen. Its holder would decline
+// to lend the object, and the request would learn that only after a round trip.
+func preferHot(host object.ShelfID, hints []wire.ObjectHint) object.ShelfID {
+	i := slices.IndexFunc(hints, func(hint wire.ObjectHint) bool { return !hint.Seen && located(hint) })
+	if i < 0 || sideOf(host, hints).rate >= access.Hot {
+		return host
+	}
+	return hints[i].Place.Shelf
 }
 
 // located reports whether a hint tells where an object is. One that is known to be hot
