@@ -79,12 +79,12 @@ func TestAReceiptIsFoundWhileItsSpillHasYetToCommit(t *testing.T) {
 		call := func(function, args string) *object.Operation {
 			return s.Call("ledger", function, []object.Key{key}, nil, []byte(args))
 		}
-		end, add := s.Stall(home), call("add", "")
-		calls := []*story.Pending{s.Submit(home, add)}
-		for _, size := range []string{"135000", "135000", "1"} {
-			s.Advance(50 * time.Millisecond)
-			calls = append(calls, s.Submit(home, call("report", size)))
+		add := call("add", "")
+		for _, op := range []*object.Operation{add, call("report", "135000"), call("report", "135000")} {
+			s.Succeeded(s.Do(home, op)) // a stalled shelf would keep large writes waiting
 		}
+		end := s.Stall(home)
+		calls := []*story.Pending{s.Submit(home, call("report", "1"))} // which spills the three
 		s.Advance(50 * time.Millisecond)
 		calls = append(calls, s.Submit("osaka-1", add))
 		s.Advance(50 * time.Millisecond)
