@@ -75,8 +75,8 @@ With ten times the reads, on 200 proxies, all writes were made, at 334 ms.
 
 ## On 400 real proxies
 One run of 926dbf7d1 served 500,000 operations a second, but its holder took 60 to 75 µs a write, and fell behind. The simulator does not show that.
-With 200 origins its parcels are smaller, and every cart is cold. It also had 160 to 190 waiters, whose cause we have not traced. Trying them took 15% of the thread, since each run on a block retried all that block's waiters.
-A swamped shelf now goes over a hot object's waiters only every 40 ms, as it always did with a long queue. Each is still tried as soon as its cart comes. Simulated, 64,000 tries became 26,000. It has not been measured on real machines.
+With 200 origins its parcels are smaller, and every cart is cold. It also had 160 to 190 waiters, whose cause we had not traced. Trying them took 15% of the thread, since each run on a block retried all that block's waiters.
+A swamped shelf now goes over a hot object's waiters only every 40 ms, as it always did with a long queue. Each is still tried as soon as its cart comes. Simulated, 64,000 tries became 26,000. [A full holder](a-full-holder.md) has the cause, and later runs.
 
 One run of 48 proxies on a single machine did not serve the sale for 30 s after its holder was killed. The stand-in shared its processors with 300,000 retrying shoppers.
 We have no logs of it. The three runs on separate machines got over their kills.
