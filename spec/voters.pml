@@ -15,6 +15,10 @@
  *   - The atlas lists every member, and each of its constant voters is a voter.
  * The atlas may stop at any point, so the last holds of all that the group can come to be.
  *
+ * With OWN_PLANS the group is the atlas's own. Its leader proposes each plan, and each end of the former
+ * voters, as an entry. Changes then record no plan, since a leader has the latest in its log. A plan may come
+ * at any moment and name any voters, so this holds however soon a silent voter is given up.
+ *
  * As in etcd's Raft, a change takes effect when it is applied, and a replica stores the
  * commit index only with entries. What is abstracted:
  *   - Proxies have no atlas of their own. A leader follows any plan ever made, and any
@@ -78,6 +82,11 @@ typedef Entry {
 
 	/* Of a change. */
 	byte voters, outgoing, learners, plan;
+
+#ifdef OWN_PLANS
+	byte atlasPlan, atlasFormer; /* the atlas with this entry applied */
+	byte planBefore;             /* and without it */
+#endif
 }
 
 typedef Replica {
@@ -102,7 +111,7 @@ byte plan[PLANS + 1];
 byte planned, former, constant;
 byte dropped; /* replicas that some version has stopped listing */
 
-byte entries, ballots, erasures;
+byte entries, ballots, erasures, plans;
 
 hidden byte i, j, holders, present, best;
 
@@ -137,6 +146,8 @@ hidden byte i, j, holders, present, best;
 
 #ifdef BREAK_STALE_PLAN /* a leader follows a plan older than its configuration's */
 #define MAY_FOLLOW(p) true
+#elif defined(OWN_PLANS) /* a change can be proposed while a plan is uncommitted, and a deposed leader can hear of later plans */
+#define MAY_FOLLOW(p) (p >= entry[me.last].atlasPlan || p == entry[me.last].planBefore)
 #else
 #define MAY_FOLLOW(p) (p >= NOW.plan)
 #endif
@@ -147,7 +158,7 @@ hidden byte i, j, holders, present, best;
 #define RECORDED(p) NOW.plan
 #endif
 
-#ifdef BREAK_EMPTY_CHANGE /* a plan is recorded only along with a change of members */
+#if defined(BREAK_EMPTY_CHANGE) || defined(OWN_PLANS) /* a plan is recorded only along with a change of members */
 #define RECORDS(e, p) false
 #else
 #define RECORDS(e, p) (p > CONFIG(e).plan)
@@ -255,12 +266,14 @@ inline check() {
 	assert(WITHIN(MEMBERS(entry[newest].config), LISTED));
 	assert(WITHIN(constant, CONFIG(newest).voters));
 	assert(WITHIN(constant, CONFIG(newest).outgoing) || CONFIG(newest).outgoing == 0);
+#ifndef OWN_PLANS
 	/* A leader that has nothing to do for the plan must be able to report so. */
 	for (i : 0 .. N - 1) {
 		j = replica[i].last;
 		assert(!replica[i].leads || j != newest || !SETTLED(j) || !STEADY(j) || CONFIG(j).voters != plan[planned] ||
 			RECORDS(j, planned) || FULFILS(j))
 	}
+#endif
 	/* A proxy that is not listed may leave for good. */
 	assert(QUORUM(present, entry[best].under));
 #endif
@@ -268,6 +281,9 @@ inline check() {
 	for (i : 0 .. N - 1) {
 		assert(!(planned == PLANS && former == 0 && (constant & BIT(i)) && replica[i].tombstone != 0))
 	}
+#endif
+#ifdef REACH_SWAPS /* meant to fail: all plans are made, the last is carried out, and a replica is erased */
+	assert(!(planned == PLANS && former == 0 && erasures > 0));
 #endif
 	assert(!QUORUM(~holders, entry[newest].config))
 }
@@ -281,7 +297,11 @@ inline acknowledge(e) {
 			printf("entry %d is committed\n", e);
 			entry[e].committed = true;
 			entry[e].acks = 0;
-			newest = (HOLDS(newest, e) -> newest : e)
+			newest = (HOLDS(newest, e) -> newest : e);
+#ifdef OWN_PLANS
+			planned = entry[newest].atlasPlan;
+			former = entry[newest].atlasFormer;
+#endif
 		:: else
 		fi
 	:: else
@@ -295,6 +315,11 @@ inline propose(applied) {
 	entry[entries].log = entry[me.last].log | BIT(entries);
 	entry[entries].config = entry[me.last].config;
 	entry[entries].under = applied;
+#ifdef OWN_PLANS
+	entry[entries].atlasPlan = entry[me.last].atlasPlan;
+	entry[entries].atlasFormer = entry[me.last].atlasFormer;
+	entry[entries].planBefore = entry[me.last].atlasPlan;
+#endif
 	me.last = entries;
 	acknowledge(entries)
 }
@@ -303,7 +328,9 @@ inline change(newVoters, newOutgoing, newLearners, newPlan) {
 	entry[entries + 1].voters = newVoters;
 	entry[entries + 1].outgoing = newOutgoing;
 	entry[entries + 1].learners = newLearners;
+#ifndef OWN_PLANS
 	entry[entries + 1].plan = newPlan;
+#endif
 	printf("%d follows plan %d: voters %x, outgoing %x, learners %x\n", ME, newPlan, newVoters, newOutgoing, newLearners);
 	propose(entry[me.last].config);
 	entry[entries].config = entries
@@ -454,6 +481,38 @@ inline hearReport(e) {
 	}
 }
 
+#define MY_PLAN plan[entry[me.last].atlasPlan]
+#define MY_FORMER entry[me.last].atlasFormer
+
+inline proposePlan(s) {
+	d_step {
+		IDLE && plans < PLANS && s < BIT(N) && SIZE(s) >= FEWEST && SIZE(s) <= MOST && s != MY_PLAN;
+		plans++;
+		plan[plans] = s;
+		printf("plan %d is voters %x\n", plans, s);
+		propose(entry[me.last].config);
+#ifdef BREAK_FORMER
+		MY_FORMER = 0;
+#endif
+		MY_FORMER = (MY_PLAN | MY_FORMER) & ~s;
+		entry[me.last].atlasPlan = plans
+	}
+}
+
+#ifdef BREAK_OWN_MEMBERS /* the former voters are forgotten once the planned ones vote, if only in one half */
+#define CARRIED_OUT (NOW.voters == MY_PLAN)
+#else
+#define CARRIED_OUT (NOW.voters == MY_PLAN && STEADY(me.last))
+#endif
+
+inline forgetFormer() {
+	d_step {
+		IDLE && MY_FORMER != 0 && CARRIED_OUT;
+		propose(entry[me.last].config);
+		MY_FORMER = 0
+	}
+}
+
 #define EIGHT(step, n) \
 	:: step(n) :: step((n + 1)) :: step((n + 2)) :: step((n + 3)) \
 	:: step((n + 4)) :: step((n + 5)) :: step((n + 6)) :: step((n + 7))
@@ -465,6 +524,10 @@ end:
 	do
 	:: reconfigure(0) :: reconfigure(1) :: reconfigure(2) :: reconfigure(3)
 	:: settle()
+#ifdef OWN_PLANS
+	:: ANY_SET(proposePlan)
+	:: forgetFormer()
+#endif
 	:: ANY_ENTRY(append)
 	:: ANY_ENTRY(restore)
 	:: standIn(2) :: standIn(3) :: standIn(4)
@@ -477,7 +540,9 @@ end:
 init {
 	atomic {
 		plan[0] = BIT(FIRST) - 1;
+#ifndef OWN_PLANS
 		constant = plan[0];
+#endif
 		entry[0].term = 1;
 		entry[0].log = BIT(0);
 		entry[0].committed = true;
@@ -494,8 +559,10 @@ init {
 		od
 	}
 	do
+#ifndef OWN_PLANS
 	:: ANY_SET(assign)
 	:: ANY_ENTRY(hearReport)
+#endif
 	:: d_step { check() }
 	od
 }
