@@ -31,7 +31,12 @@ func (n *news) hearRefusals(ids []object.ProxyID) {
 	}
 }
 
+// silentFrom dates a closed port before the term, if its proxy has not reported in that. All others
+// report to a new controller at once, and the election has already given a restart its time.
 func (p *proxyNews) silentFrom() time.Duration {
+	if p.refusedAt != 0 && p.atlas == 0 {
+		return p.heard - ReportEvery/2
+	}
 	overdue := p.heard + ReportEvery*3/2
 	return min(cmp.Or(p.refusedAt, overdue), overdue)
 }
@@ -56,7 +61,7 @@ func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
 
 // mostHeardSince keeps a controller that has just been cut off with a minority from acting before it knows that it is outnumbered.
 func (n *news) mostHeardSince(a *atlas.Atlas, since time.Duration) bool {
-	return a.MostProxies(func(p *atlas.Proxy) bool { return n.proxy(p.ID).heard > since })
+	return a.MostProxies(func(p *atlas.Proxy) bool { return n.proxy(p.ID).atlas != 0 && n.proxy(p.ID).heard > since })
 }
 
 // misses reports whether a voter is missed, by its group's leader too, and that has a quorum which can take in another.
