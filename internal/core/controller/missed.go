@@ -31,18 +31,32 @@ func (n *news) hearRefusals(ids []object.ProxyID) {
 	}
 }
 
-// silentFrom dates a closed port before the term, if its proxy has not reported in that. All others
-// report to a new controller at once, and the election has already given a restart its time.
-func (p *proxyNews) silentFrom() time.Duration {
-	if p.refusedAt != 0 && p.atlas == 0 {
-		return p.heard - ReportEvery/2
-	}
+// silentFrom counts a closed port from some time before it was reported.
+func (p *proxyNews) silentFrom(haste time.Duration) time.Duration {
 	overdue := p.heard + ReportEvery*3/2
-	return min(cmp.Or(p.refusedAt, overdue), overdue)
+	if p.refusedAt == 0 {
+		return overdue
+	}
+	return min(p.refusedAt-haste, overdue)
+}
+
+// haste takes the wait for reports off, while several ports are closed. One may be a quick restart, but after two deaths a shelf may have no voter to spare.
+// It is not for the atlas's own voters, since a firewall that cuts off a minority closes ports too.
+func (n *news) haste(a *atlas.Atlas) time.Duration {
+	closed := 0
+	for i := range a.Proxies {
+		if p := &a.Proxies[i]; p.State <= atlas.Down && n.proxy(p.ID).refusedAt != 0 {
+			closed++
+		}
+	}
+	if closed < 2 {
+		return 0
+	}
+	return ReportEvery / 2
 }
 
 // missed lists the proxies that are silent while their regions are not, and that are not absent yet.
-func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
+func (n *news) missed(a *atlas.Atlas, haste time.Duration) (ids []object.ProxyID) {
 	regionHeard := make([]time.Duration, len(a.Regions))
 	for i := range a.Proxies {
 		if p, news := &a.Proxies[i], n.proxy(a.Proxies[i].ID); news.atlas != 0 {
@@ -51,7 +65,7 @@ func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
 	}
 	for i := range a.Proxies {
 		p := &a.Proxies[i]
-		from := n.proxy(p.ID).silentFrom()
+		from := n.proxy(p.ID).silentFrom(haste)
 		if p.State <= atlas.Down && regionHeard[p.Region] > from+missedAfter(a.Settings) && n.mostHeardSince(a, from) {
 			ids = append(ids, p.ID)
 		}
