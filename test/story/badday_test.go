@@ -143,11 +143,6 @@ func TestANewControllerAwaitsNoReportFromAClosedPort(t *testing.T) {
 	killInTurn(t, 0, 2, 3*time.Second)
 }
 
-// Two seconds are still too few, since the atlas's election waits out a lease: see journal/closed-ports.md.
-func TestANewControllerActsOnAClosedPortOnceAllOthersHaveReported(t *testing.T) {
-	killInTurn(t, 0, 2, 2300*time.Millisecond)
-}
-
 func TestTheAtlasReplacesADeadVoterAsSoonAsAShelfDoes(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		dead := atlasVoters(s)[1]

@@ -31,51 +31,52 @@ func (n *news) hearRefusals(ids []object.ProxyID) {
 	}
 }
 
-// silentFrom counts a closed port from some time before it was reported.
-func (p *proxyNews) silentFrom(haste time.Duration) time.Duration {
+func (p *proxyNews) silentFrom() time.Duration {
 	overdue := p.heard + ReportEvery*3/2
-	if p.refusedAt == 0 {
-		return overdue
-	}
-	return min(p.refusedAt-haste, overdue)
-}
-
-// haste takes the wait for reports off, while several ports are closed. One may be a quick restart, but after two deaths a shelf may have no voter to spare.
-// It is not for the atlas's own voters, since a firewall that cuts off a minority closes ports too.
-func (n *news) haste(a *atlas.Atlas) time.Duration {
-	closed := 0
-	for i := range a.Proxies {
-		if p := &a.Proxies[i]; p.State <= atlas.Down && n.proxy(p.ID).refusedAt != 0 {
-			closed++
-		}
-	}
-	if closed < 2 {
-		return 0
-	}
-	return ReportEvery / 2
+	return min(cmp.Or(p.refusedAt, overdue), overdue)
 }
 
 // missed lists the proxies that are silent while their regions are not, and that are not absent yet.
-func (n *news) missed(a *atlas.Atlas, haste time.Duration) (ids []object.ProxyID) {
+func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
 	regionHeard := make([]time.Duration, len(a.Regions))
 	for i := range a.Proxies {
 		if p, news := &a.Proxies[i], n.proxy(a.Proxies[i].ID); news.atlas != 0 {
 			regionHeard[p.Region] = max(regionHeard[p.Region], news.heard)
 		}
 	}
+	wait := missedAfter(a.Settings)
+	if n.closedPorts(a) > 1 { // one may be a quick restart, but after two deaths a shelf may have no voter to spare
+		wait -= ReportEvery / 2
+	}
 	for i := range a.Proxies {
 		p := &a.Proxies[i]
-		from := n.proxy(p.ID).silentFrom(haste)
-		if p.State <= atlas.Down && regionHeard[p.Region] > from+missedAfter(a.Settings) && n.mostHeardSince(a, from) {
+		from := n.proxy(p.ID).silentFrom()
+		if p.State <= atlas.Down && regionHeard[p.Region] > from+wait && n.mostHeardSince(a, from) {
 			ids = append(ids, p.ID)
 		}
 	}
 	return ids
 }
 
+func (n *news) closedPorts(a *atlas.Atlas) (count int) {
+	for i := range a.Proxies {
+		if p := &a.Proxies[i]; p.State <= atlas.Down && n.proxy(p.ID).refusedAt != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// HearPing notes a ping from a proxy. Those come more often than reports, and so show sooner that most proxies are in reach.
+func (c *Controller) HearPing(from object.ProxyID) {
+	if c.env.View.Proxy(from) != nil {
+		c.news.proxy(from).pinged = c.env.Now
+	}
+}
+
 // mostHeardSince keeps a controller that has just been cut off with a minority from acting before it knows that it is outnumbered.
 func (n *news) mostHeardSince(a *atlas.Atlas, since time.Duration) bool {
-	return a.MostProxies(func(p *atlas.Proxy) bool { return n.proxy(p.ID).atlas != 0 && n.proxy(p.ID).heard > since })
+	return a.MostProxies(func(p *atlas.Proxy) bool { return max(n.proxy(p.ID).heard, n.proxy(p.ID).pinged) > since })
 }
 
 // misses reports whether a voter is missed, by its group's leader too, and that has a quorum which can take in another.
