@@ -25,6 +25,23 @@ In seed 42 the second wave killed the atlas's leader too. Its lease and election
 
 By counting sets of voters, about a third of all runs should lose three of some shelf in one wave. Seeds 32 and 35 now do. So five seeds without that were lucky.
 
+### Three tries to be quicker, all taken out
+Two voters of a shelf are killed, and a third some time later. The table has the longest gap that still stopped the shelf, in a story of 16 proxies, over five to eight seeds.
+
+| Commit | One of the two leads the atlas | Neither does | |
+|---|---|---|---|
+| today's rule | 2.2 to 2.8 s | 1.1 to 1.7 s | |
+| "Have a new controller act on a closed port at once" | 1.8 to 2.3 s | not run | Planning as soon as all had reported added nothing |
+| "Skip the wait for reports while several ports are closed" | 1.8 to 2.2 s | not run | A firewall that cuts off a minority closes ports too. Its controller then moved voters, the majority's recovery of the atlas lost that plan, and the simulator's checker failed in three seeds of four |
+| "Count pings as signs that most proxies are in reach" | 2.0 to 2.4 s | 0.7 to 0.9 s | That story still failed in one seed of 16, and in none with today's rule |
+
+The workload's gap is 2 s, and **seed 42 stopped shelves with each of the three.** With the last, the plan reached the shelves 1.6 s after the kill, and two learners in turn need about 0.6 s more. Most of what is left is the atlas's lease of 0.9 s, on which revocations rest.
+
+We also played ten fresh seeds, 51 to 60, with a tenth of the objects and the first or second of those changes. Six had no checkout over 1.1 s. The other four waited 15 to 21 s, with 0.05 to 0.25% over 1 s, so seven of ten met the goal of 0.1%.
+We traced three of the four, and in each a shelf lost three voters in one wave. No haste helps against that.
+
+`spec/voters.pml` now covers the atlas's own change of voters, with `OWN_PLANS`. It holds for a plan at any moment, in up to 4.3 million states. It has no recovery of the atlas.
+
 ### What we did not build
 **A stranded shelf still waits for dead [witnesses](witnesses.md),** up to 8 s after its own voters are back.
 

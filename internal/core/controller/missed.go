@@ -44,39 +44,19 @@ func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
 			regionHeard[p.Region] = max(regionHeard[p.Region], news.heard)
 		}
 	}
-	wait := missedAfter(a.Settings)
-	if n.closedPorts(a) > 1 { // one may be a quick restart, but after two deaths a shelf may have no voter to spare
-		wait -= ReportEvery / 2
-	}
 	for i := range a.Proxies {
 		p := &a.Proxies[i]
 		from := n.proxy(p.ID).silentFrom()
-		if p.State <= atlas.Down && regionHeard[p.Region] > from+wait && n.mostHeardSince(a, from) {
+		if p.State <= atlas.Down && regionHeard[p.Region] > from+missedAfter(a.Settings) && n.mostHeardSince(a, from) {
 			ids = append(ids, p.ID)
 		}
 	}
 	return ids
 }
 
-func (n *news) closedPorts(a *atlas.Atlas) (count int) {
-	for i := range a.Proxies {
-		if p := &a.Proxies[i]; p.State <= atlas.Down && n.proxy(p.ID).refusedAt != 0 {
-			count++
-		}
-	}
-	return count
-}
-
-// HearPing notes a ping from a proxy. Those come more often than reports, and so show sooner that most proxies are in reach.
-func (c *Controller) HearPing(from object.ProxyID) {
-	if c.env.View.Proxy(from) != nil {
-		c.news.proxy(from).pinged = c.env.Now
-	}
-}
-
 // mostHeardSince keeps a controller that has just been cut off with a minority from acting before it knows that it is outnumbered.
 func (n *news) mostHeardSince(a *atlas.Atlas, since time.Duration) bool {
-	return a.MostProxies(func(p *atlas.Proxy) bool { return max(n.proxy(p.ID).heard, n.proxy(p.ID).pinged) > since })
+	return a.MostProxies(func(p *atlas.Proxy) bool { return n.proxy(p.ID).heard > since })
 }
 
 // misses reports whether a voter is missed, by its group's leader too, and that has a quorum which can take in another.
