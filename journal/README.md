@@ -159,6 +159,7 @@ These were written after the fact.
 | [costs-and-floors](costs-and-floors.md) | each cost of an operation beside its floor, and what the next factor of two needs |
 | [rushes](rushes.md) | reads that merge by shelf, and a holder whose thread runs no procedures |
 | [the-hot-holder](the-hot-holder.md) | what a real holder of 18,000 writes a second spends its thread on, and why its sale stays put |
+| [the-holders-other-work](the-holders-other-work.md) | the tables, the thread and the other roles of a sale's holder, and what its watchers' lag came from |
 | [a-full-holder](a-full-holder.md) | why requests waited for carts at a full holder, and why checkouts pass its whole backlog |
 | [early-rejections](early-rejections.md) | saying "sold out" without going to the block, exactly and for good |
 | [time-by-date](time-by-date.md) | checking `ctx.now` against the request's date, in place of a round trip |
