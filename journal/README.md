@@ -42,6 +42,7 @@ These were written after the fact.
 | [bad-days](bad-days.md) | the goals for bad days at 400 proxies, beside what real machines measured, and what is left |
 | [on-sale](on-sale.md) | the goals for watches, follow-ups, allotments and backups, beside what real machines measured |
 | [crossing-once](crossing-once.md) | baskets over two events in one round trip, and what made gridlock worse on the way |
+| [the-slowest-baskets](the-slowest-baskets.md) | three second crossings of a sale's baskets, and why one central database keeps the better p99 there |
 | [the-centre](the-centre.md) | objects that are wanted more often than they can be lent |
 | [going-home](going-home.md) | why objects stayed where trouble had put them, and the cost by which they now leave |
 | [evening-out](evening-out.md) | placement that knows about load, and puts buyers before watchers |

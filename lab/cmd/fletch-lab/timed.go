@@ -35,6 +35,7 @@ func (f *timedFlags) add(set *pflag.FlagSet) {
 	set.Float64Var(&f.run.adjust.Scale, "scale", 1, "multiply rates and the numbers of events and carts, but not sales")
 	set.Float64Var(&f.run.adjust.Rate, "rate", 0, "replace the highest rate of any phase; the others keep their ratio to it")
 	set.Float64Var(&f.run.adjust.Seconds, "seconds", 1, "multiply the lengths of phases and the times of any faults")
+	set.Float64Var(&f.run.adjust.HoldFor, "hold-for", 0, "the `seconds` after which holds expire")
 	set.IntVar(&f.run.watchers, "watchers", 0, "give each phase's first sale so many watchers")
 	// For what these switches gain and why they are off, see atlas.Pull, atlas.Settings and workload.Layout.
 	set.StringVar(&f.run.placement, "placement", "adaptive", "adaptive or pull")
