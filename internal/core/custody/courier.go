@@ -27,6 +27,9 @@ import (
 const (
 	// leastGain is what a courier must save to be worth its message.
 	leastGain = 3 * time.Millisecond
+	// A batch is handed over only while all its messages would still gain. So they share one
+	// only within a gainStep, or those for near regions would keep back those for far ones.
+	gainStep = 4 * time.Millisecond
 	// courierTimeout is how late a courier's acknowledgement may be before the leader
 	// sends the messages itself. It then does without couriers for courierBackoff.
 	courierTimeout = 25 * time.Millisecond
@@ -67,7 +70,7 @@ type courier struct {
 	backoffUntil map[atlas.RegionID]time.Duration
 }
 
-// courierBatch is the messages of one entry for one courier.
+// courierBatch is the messages of one entry that gain about as much by one courier.
 type courierBatch struct {
 	courier replica.Courier
 	// Parcels go first: a request needs the objects that travel with it, and an object
@@ -170,7 +173,7 @@ func (c *courier) batchFor(to object.ProxyID, size int) *courierBatch {
 	}
 	c.pipeline.hurry()
 	for _, b := range c.next {
-		if b.courier.ID == best.ID {
+		if b.courier.ID == best.ID && b.gain/gainStep == gain/gainStep {
 			b.gain = min(b.gain, gain)
 			return b
 		}
