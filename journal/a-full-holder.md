@@ -34,7 +34,7 @@ These are single runs, and differences of a few percent are chance. The p99 that
 ## Who waited
 We had suspected slow couriers, or carts that went home too early. Counting each waiter's cause showed otherwise. Most were **a client's copy, or a hold's expiry, whose cart was already in the holder's queue** for another request.
 The cart's shelf sent them on with empty hands. By their turn the cart had gone home, so they called it across again, mostly just to show its receipt. A backlog thus made more work.
-Now such a request waits at home, once, and usually ends there. The real profile fits that cause, but cannot prove it.
+Now such a request waits at home, once, and usually ends there. A checkout may so wait for its own cart's hold, in the backlog. The real profile fits that cause, but cannot prove it.
 
 Late parcels still make some waiters. Their calls go at the end of the helper's next plan. We did not put them back in the work queue, since they would have lost their carts and their searches for receipts.
 
@@ -58,6 +58,13 @@ None of these was timed by itself. The shares are of the real profiles, and are 
 | A run no longer has hot objects looked at again because they have waiters | part of the waiters' 19% |
 | The sender's goroutine encodes a courier's messages | 0.5%; 2.5% in the simulator, whose couriers are seldom late |
 | The helper digests the request; hot objects' places are noted at the run; a short queue has no index | 6% |
+
+## Couriers at a busy holder
+The real holder seemed to send only a third of its answers by courier. The simulated one kept back half, since its long rounds used up the gain of the nearest region in each batch.
+Batches by gain raised the share to 60%, and took 3 ms off the steady p99. We also cut the pause after a late courier from 1 s to 50 ms. With half of all proxies stuttering, the p99 was 421 ms against 418 to 428, so that was not kept.
+
+## Other workloads
+On 40 simulated proxies, with a tenth of the load and other changes of the same day, `surge`, `gridlock`, `baskets`, `follow-the-sun` and `hot-block`, also under `pull`, had a p99 that was better or within 3 ms.
 
 ## What the next factor of two needs
 The profile is flat, and nearly every line of it is the first touch of some memory, at about 0.3 µs. Only dropping a whole step helps now.
