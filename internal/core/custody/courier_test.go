@@ -110,3 +110,19 @@ func TestSetsThatMergeStayExposed(t *testing.T) {
 		t.Errorf("exposed at %d, %d and %d, want 7, 0 and 7", a, b, c)
 	}
 }
+
+func TestAMessageWithNothingLeftToGainKeepsBackNoOther(t *testing.T) {
+	r := withCourier()
+	regions := r.env.View.Regions
+	regions[0].RoundTrips[1], regions[1].RoundTrips[0] = hop/2, hop/2 // so a message to there gains 3/4 of a hop
+	r.write(keyA)
+	r.answer(halfway, keyA, 1)
+	r.answer(far, keyA, 1)
+	r.propose()
+	r.env.Now += hop * 7 / 8
+	r.raft.decisive = true
+	r.Release()
+	if batches := sent[*wire.CourierBatch](r); len(batches) != 1 || len(batches[0].Messages) != 1 || batches[0].Messages[0].To != far {
+		t.Errorf("the courier got %v", batches)
+	}
+}
