@@ -41,7 +41,7 @@ func (d *door) knock(a *attempt) {
 	switch {
 	case d.diverts:
 		d.refuse(a, node.Answer{Outcome: object.Outcome{Status: object.Unavailable, Detail: node.Diverting}, RetryAtOnce: true})
-	case !d.doorway.Enters(claim.Priority, now):
+	case !d.doorway.Enters(claim, now):
 		d.doorway.Wait(claim, a, requestTimeout, now, d.tell)
 	case len(d.admitted)+len(p.unread) == 0 && p.processor.shellKeepsUp(now):
 		d.start(a)

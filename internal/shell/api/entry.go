@@ -33,7 +33,7 @@ func (s *Server) admit(x *exchange, claim admission.Claim, handle handler) *prob
 		x.conn.Socket.EarnCredit()
 		return problem.FromRequest(object.Unavailable, node.Diverting, true)
 	}
-	if s.door.Enters(claim.Priority) {
+	if s.door.Enters(claim) {
 		return handle(x)
 	}
 	x.turn = turn{claim: claim, handle: handle, since: time.Now()}

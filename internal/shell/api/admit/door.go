@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
-	"github.com/halden-market/fletch/internal/core/object"
 	systemclock "github.com/halden-market/fletch/internal/shell/clock"
 )
 
@@ -50,15 +49,15 @@ const leastCost = 40 * time.Microsecond
 func NewDoor(core Core) *Door { return &Door{core: core, made: time.Now()} }
 
 // Enters reports whether a request may start at once. If not, it should Wait or Pass.
-func (d *Door) Enters(priority object.Priority) bool {
+func (d *Door) Enters(claim admission.Claim) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer d.arm()
-	return d.enters(priority, d.now())
+	return d.enters(claim, d.now())
 }
 
-func (d *Door) enters(priority object.Priority, now time.Duration) bool {
-	return d.closed || d.entersInRest(now) || d.doorway.Enters(priority, now)
+func (d *Door) enters(claim admission.Claim, now time.Duration) bool {
+	return d.closed || d.entersInRest(now) || d.doorway.Enters(claim, now)
 }
 
 // Wait calls hear once, when it is a request's turn or that has not come in time. Hear must not block, nor use the door.
@@ -67,7 +66,7 @@ func (d *Door) Wait(claim admission.Claim, timeout time.Duration, hear func(Verd
 	defer d.mu.Unlock()
 	defer d.arm()
 	now := d.now()
-	if d.enters(claim.Priority, now) {
+	if d.enters(claim, now) {
 		hear(Verdict{})
 		return
 	}

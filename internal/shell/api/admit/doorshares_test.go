@@ -34,7 +34,7 @@ func TestACheckoutOfSeveralBlocksGetsItsShareAtAFullDoor(t *testing.T) {
 				kind, body = 1, 300
 			}
 			claim := admission.Claim{Priority: object.High, Caller: object.Caller(shoppers), User: true, Cost: admission.WriteCost + admission.Bytes(body)}
-			if door.Enters(claim.Priority, now) {
+			if door.Enters(claim, now) {
 				tell(kind, Verdict{})
 			} else {
 				door.Wait(claim, kind, 10*time.Second, now, tell)

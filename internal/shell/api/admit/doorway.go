@@ -61,6 +61,7 @@ type Doorway[T any] struct {
 	entrances [len(object.Priorities)]entrance[T]
 	poll      time.Duration // how long one has lately taken
 	turns     admission.Turns
+	freeReads int                   // that writes have earned, and that count against no quota
 	refusals  int                   // since the last poll
 	untold    []admission.Waiter[T] // refused, but held back; the newest last
 }
@@ -74,6 +75,8 @@ type entrance[T any] struct {
 }
 
 func (e *entrance[T]) quota() float64 { return PerPoll + e.added }
+
+func (e *entrance[T]) hasRoom() bool { return float64(e.started) < e.quota() }
 
 // adapt moves the quota toward polls of the longest length. Only a backlog shows whether there is time for more than PerPoll.
 func (e *entrance[T]) adapt(took, longest time.Duration, most float64) {
@@ -94,14 +97,25 @@ func (d *Doorway[T]) inRush(now time.Duration) bool {
 }
 
 // Enters starts a request, if there is room for it in this poll.
-func (d *Doorway[T]) Enters(priority object.Priority, now time.Duration) bool {
-	e := &d.entrances[priority]
-	if float64(e.started) >= e.quota() {
+func (d *Doorway[T]) Enters(claim admission.Claim, now time.Duration) bool {
+	if !d.entrances[claim.Priority].hasRoom() {
 		return false
 	}
-	e.started++
-	d.turns.Count(now)
+	d.count(claim, now)
 	return true
+}
+
+// count notes a request that starts.
+func (d *Doorway[T]) count(claim admission.Claim, now time.Duration) {
+	d.turns.Count(now)
+	if claim.Priority == object.Low && claim.Cost == admission.ReadCost && d.freeReads > 0 {
+		d.freeReads--
+		return
+	}
+	d.entrances[claim.Priority].started++
+	if claim.Priority != object.Low && claim.Cost >= admission.WriteCost && !claim.Patient {
+		d.freeReads = min(d.freeReads+int(admission.WriteCost), refusalsPerPoll)
+	}
 }
 
 // Wait takes a request that found no room. It is told its verdict once, now or by a later call.
@@ -147,8 +161,10 @@ func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 		}
 		e.adapt(took, longest, rules.most)
 		e.started = 0
-		for e.line.Len() > 0 && d.Enters(object.Priority(i), now) {
-			tell(e.line.Next().Request, Verdict{})
+		for e.line.Len() > 0 && e.hasRoom() {
+			next := e.line.Next()
+			d.count(next.Claim, now)
+			tell(next.Request, Verdict{})
 		}
 		patience := DoorPatience
 		if e.line.InRush(now) {
