@@ -31,6 +31,8 @@ type post struct {
 	watch  *rawio.Watch
 	// waiting is the request that the door or the core has.
 	waiting *exchange
+	// parkAt is when a connection that is in no pool would be parked.
+	parkAt time.Time
 	// drained is set if the last read has left nothing in TLS.
 	drained bool
 	// These are methods, bound once.
@@ -69,8 +71,17 @@ func (s *Server) leaveToCrew(c *conn) {
 	c.regular = p.ending != unusualRequest
 }
 
+// A connection that has made pooledAfter requests is taken to be part of a pool, and is parked pooledStay times as late.
+// It will soon be used again, and each deadline that passes wakes its goroutine. During a collection Go makes every
+// one of those help, which would leave no time for requests.
+const pooledAfter, pooledStay = 8, 8
+
 func (p *post) putOffParking(now time.Time) {
-	_ = p.conn.Socket.SetReadDeadline(now.Add(p.server.config.Limits.Park))
+	stay := p.server.config.Limits.Park
+	if p.parkAt = now.Add(stay); p.conn.answers >= pooledAfter {
+		stay *= pooledStay
+	}
+	_ = p.conn.Socket.SetReadDeadline(now.Add(stay))
 }
 
 // notice runs on the connection's goroutine.
@@ -142,6 +153,9 @@ func (p *post) read() {
 	p.drained = errors.Is(err, rawio.ErrNoInput)
 	switch {
 	case len(input) == 0:
+		if c.Socket.Swallowed > 0 { // its time for the rest of the record begins when it is parked
+			_ = c.Socket.SetReadDeadline(p.parkAt)
+		}
 		p.release(p.endingOf(err))
 		return
 	case !c.BeginRequest():
@@ -227,6 +241,7 @@ func (p *post) send(d *desk, x *exchange, failure *problem.Problem) {
 		return
 	}
 	s.trackState(c, fasthttp.StateIdle)
+	c.answers++
 	p.putOffParking(now)
 	if !c.regular {
 		p.release(unusualRequest)
