@@ -11,8 +11,10 @@ const (
 	// PerPoll is how many operations of one priority may at first start between two polls, and fewestPerPoll the least.
 	PerPoll       = 64
 	fewestPerPoll = 4
-	// A quota is at most halved by one long poll, and grows by a tenth after a short one.
-	deepestCut, fastestGrowth = 0.5, 1.1
+	// smallBatch is the quota of normal priority up to which a read costs much more than its refusal, since it shares no packets.
+	smallBatch = PerPoll / 4
+	// A quota is at most halved by one long poll, and grows by a quarter after a short one.
+	deepestCut, fastestGrowth = 0.5, 1.25
 	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
 	refusalsPerPoll = 320
 	// DoorPatience is the longest that one waits at the door. It leaves time for an answer before its client sends a copy.
@@ -106,6 +108,9 @@ func (d *Doorway[T]) Enters(claim admission.Claim, now time.Duration) bool {
 }
 
 // count notes a request that starts.
+//
+// In a rush, each write takes along reads of the same cost. In large batches a read costs no more than its wait and its refusal,
+// and one that was served does not come back. So refusing them all would leave writes less time, and not more.
 func (d *Doorway[T]) count(claim admission.Claim, now time.Duration) {
 	d.turns.Count(now)
 	if claim.Priority == object.Low && claim.Cost == admission.ReadCost && d.freeReads > 0 {
@@ -113,7 +118,8 @@ func (d *Doorway[T]) count(claim admission.Claim, now time.Duration) {
 		return
 	}
 	d.entrances[claim.Priority].started++
-	if claim.Priority != object.Low && claim.Cost >= admission.WriteCost && !claim.Patient {
+	isWrite := claim.Priority != object.Low && claim.Cost >= admission.WriteCost && !claim.Patient
+	if isWrite && d.entrances[object.Normal].quota() > smallBatch && d.inRush(now) {
 		d.freeReads = min(d.freeReads+int(admission.WriteCost), refusalsPerPoll)
 	}
 }

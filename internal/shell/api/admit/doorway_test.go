@@ -118,6 +118,23 @@ func TestABacklogWithShortPollsEarnsLargerQuotas(t *testing.T) {
 	}
 }
 
+func TestInARushWritesTakeReadsAlongWhileBatchesAreLarge(t *testing.T) {
+	const writes = 20
+	longest := doorRules[object.Normal].longestPoll
+	for poll, want := range map[time.Duration]int{longest: fewestPerPoll + writes*int(admission.WriteCost), 2 * longest: fewestPerPoll} {
+		v := &visitors{t: t, now: time.Hour, rush: true}
+		v.quota(object.Low, 100, poll)
+		v.keepRushing(v.now + poll)
+		v.poll(poll)
+		for range writes {
+			v.doorway.Enters(admission.Claim{Priority: object.High, Cost: admission.WriteCost}, v.now)
+		}
+		if v.arrive(object.Low, 10*writes); len(v.started) != want {
+			t.Errorf("with polls of %v, %d reads start, and not %d", poll, len(v.started), want)
+		}
+	}
+}
+
 // A proxy is 80% busy with the shop's mix, and a collection takes half of its core for 400 ms.
 // A read costs 35 µs whether it is refused or not, and 20 more if not. A write costs 175 more.
 func TestAStallOfABusyProxyRefusesNobody(t *testing.T) {
