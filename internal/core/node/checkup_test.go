@@ -96,6 +96,7 @@ func TestABackloggedProxyDivertsOnlyWhileANeighbourHasRoom(t *testing.T) {
 	c.queueFor(fitness.NewsLasts, true)
 	expect(false, "with only old news of its neighbour")
 	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true, Full: true})
+	c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true, Delay: roomyBelow})
 	expect(false, "with a full neighbour")
 	c.onPong(2, &wire.Pong{Stamp: f.Now})
 	expect(false, "with an unfit neighbour")
