@@ -36,7 +36,7 @@ func (v *visitors) arrive(priority object.Priority, count int) {
 	for range count {
 		request := len(v.told)
 		v.told = append(v.told, false)
-		if v.doorway.Enters(admission.Claim{Priority: priority}, v.now) {
+		if v.doorway.Enters(admission.Claim{Priority: priority, Cost: admission.ReadCost}, v.now) {
 			v.tell(request, Verdict{})
 		} else {
 			v.doorway.Wait(admission.Claim{Priority: priority, Cost: admission.ReadCost}, request, DefaultTimeout, v.now, v.tell)
@@ -68,7 +68,7 @@ func (v *visitors) quota(priority object.Priority, polls int, each time.Duration
 		}
 		v.poll(each)
 	}
-	for count <= PerPoll && v.doorway.Enters(admission.Claim{Priority: priority}, v.now) {
+	for count <= PerPoll && v.doorway.Enters(admission.Claim{Priority: priority, Cost: admission.ReadCost}, v.now) {
 		count++
 	}
 	return count
