@@ -16,9 +16,6 @@ const retraceEvery = 100 * time.Millisecond
 
 // traced remembers the objects that reads have traced to a stranded shelf. No window bounds what goes
 // to such a shelf, so a sale's attempts would otherwise bury the leader that is trying to open it.
-//
-// Until some shelf has answered this process, every object counts as traced. After a power cut no shelf serves, and
-// tracing each object would hold a connection for each shopper and take the time that the elections need.
 type traced struct {
 	env    *env.Env
 	router *locate.Router
@@ -26,7 +23,6 @@ type traced struct {
 	at         map[object.Key]time.Duration
 	answeredAt map[object.ShelfID]time.Duration // empty if at is
 	retraceAt  time.Duration
-	served     bool // some shelf has answered
 }
 
 func newTraced(e *env.Env, router *locate.Router) traced {
@@ -41,7 +37,6 @@ func (t *traced) add(key object.Key) {
 
 // answered notes that a shelf serves. The atlas may call it stranded for some seconds more.
 func (t *traced) answered(shelf object.ShelfID) {
-	t.served = true
 	if len(t.at) > 0 {
 		t.answeredAt[shelf] = t.env.Now
 	}
@@ -49,7 +44,7 @@ func (t *traced) answered(shelf object.ShelfID) {
 
 // refuses reports whether a request should be refused without leaving.
 func (t *traced) refuses(keys ...object.Key) bool {
-	if len(t.at) == 0 && t.served || !slices.ContainsFunc(keys, t.outOfReach) {
+	if len(t.at) == 0 || !slices.ContainsFunc(keys, t.outOfReach) {
 		return false
 	}
 	if t.env.Now < t.retraceAt {
@@ -61,11 +56,11 @@ func (t *traced) refuses(keys ...object.Key) bool {
 
 func (t *traced) outOfReach(key object.Key) bool {
 	at, found := t.at[key]
-	if !found && t.served {
+	if !found {
 		return false
 	}
 	shelf := t.router.Aim(&wire.Route{Key: key})
-	return (!found || t.answeredAt[shelf] < at) && t.router.Outages.Stranded(shelf)
+	return t.answeredAt[shelf] < at && t.router.Outages.Stranded(shelf)
 }
 
 func (t *traced) tick() {
