@@ -73,12 +73,11 @@ func NewWindow(first int, priority object.Priority, contact *Contact) Window {
 // HasRoom reports whether another request may leave.
 func (w *Window) HasRoom() bool { return w.Use() < 1 }
 
-// Yield gives up a window's free places, for when requests of a higher priority wait for a full holder. Their window gets
-// as many as they need, so the holder's queue stays as long, and only what is in it changes.
-func (w *Window) Yield(to *Window, needed int) {
-	free := max(w.size-max(float64(w.underWay), leastSize), 0)
-	w.size -= free
-	to.size += min(free, float64(needed))
+// Yield shrinks an idle window, for when the holder has no room for a higher priority. One in use shrinks by its own waits.
+func (w *Window) Yield(now time.Duration) {
+	if w.underWay == 0 && !w.Full(now) {
+		w.size = leastSize
+	}
 }
 
 // Widen skips the first four doublings of a window whose requests will cost the holder next to nothing.
