@@ -1,8 +1,6 @@
 package node
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/env"
@@ -36,7 +34,6 @@ type parkedMessage struct {
 	from         object.ProxyID
 	message      wire.Message
 	since, until time.Duration
-	youth        float64
 }
 
 func (p *parked) park(from object.ProxyID, m wire.Message) {
@@ -51,7 +48,7 @@ func (p *parked) park(from object.ProxyID, m wire.Message) {
 		p.env.Note(routed.Routing(), wire.Parked)
 	}
 	if p.bulk.admit(m, p.env.Scale) {
-		p.held = append(p.held, parkedMessage{from, m, p.env.Now, until, 0})
+		p.held = append(p.held, parkedMessage{from, m, p.env.Now, until})
 	}
 }
 
@@ -94,24 +91,4 @@ func (p *parked) retry(deliver func(from object.ProxyID, m wire.Message)) bool {
 	}
 	p.retrying = nil
 	return true
-}
-
-// oldestFirst sorts what has gathered for a new leader by about how long its clients have waited. Each origin sends what
-// the last leader owed it in one burst, oldest first, and all bursts cover the same silence. So the part of its
-// origin's requests that came before one tells its age. Other messages go ahead, in their own order.
-func oldestFirst(held []parkedMessage) []parkedMessage {
-	sent, seen := map[object.ProxyID]int{}, map[object.ProxyID]int{}
-	for _, h := range held {
-		if replyTo, asks := replyToOf(h.message); asks {
-			sent[replyTo.Proxy]++
-		}
-	}
-	for i := range held {
-		if replyTo, asks := replyToOf(held[i].message); asks {
-			seen[replyTo.Proxy]++
-			held[i].youth = float64(seen[replyTo.Proxy]) / float64(sent[replyTo.Proxy])
-		}
-	}
-	slices.SortStableFunc(held, func(a, b parkedMessage) int { return cmp.Compare(a.youth, b.youth) })
-	return held
 }
