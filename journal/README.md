@@ -78,6 +78,7 @@ These were written after the fact.
 | [patience](patience.md) | how long followers wait for a silent leader |
 | [beats](beats.md) | replacing a busy holder at the speed of the network |
 | [draining a backlog](draining-a-backlog.md) | the eight things that multiplied the work after a fault: turns, resends, handshakes, tokens and the lab's own copies |
+| [oldest first](oldest-first.md) | why a quick failover shut the windows; serving the refused by age; why checkouts lost to holds |
 | [silence and overload](silence-and-overload.md) | why a stall must not shrink windows; shedding sales from a full proxy |
 | [missed voters](missed-voters.md) | replacing a dead voter in two seconds |
 | [closed ports](closed-ports.md) | crash waves with all objects, and where a real failover's time went |

@@ -81,7 +81,7 @@ The code before all changes had 1.6, 1.6 and 2.8 s in those three seeds. There t
 
 ## What is left
 - **Goodput can still collapse, far past the capacity of the processors.** Copies, their handshakes and refusals then take nearly all the time. Nothing bounds their sum, and on shared cores the holder gets no more than any proxy that only refuses.
-- **A backlog is not served in order of age.** One who returns takes her chance beside those who have just come, so the longest wait is the outage and the whole drain. A line would have to remember whom it has refused.
+- **A backlog is not served in order of age.** One who returns takes her chance beside those who have just come, so the longest wait is the outage and the whole drain. A window [now remembers](oldest-first.md) whom it has refused.
 - **A refusal costs about a third of an operation,** mostly in system calls and TLS, and more if its token is new. That bounds what a fleet can serve past its capacity.
 - **Turns are fixed when they are given.** After a surge the last reads come back at half the pace of the surge, to idle proxies.
 - **Attempts that nobody waits for** go on for their whole timeout, since the client keeps their connections open. Each change of leader sends them again.
