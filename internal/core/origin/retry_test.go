@@ -140,12 +140,12 @@ func TestARefusedRequestReturnsAheadOfNewcomers(t *testing.T) {
 	claimOf := func(caller object.Caller) admission.Claim {
 		return admission.Claim{Priority: object.Normal, Caller: caller, User: true, Cost: admission.WriteCost}
 	}
-	b.windows.fullRefusal(b.window, claimOf(2), b.env.Now)
+	b.windows.fullRefusal(b.window, claimOf(1), b.env.Now)
 	b.env.Now += time.Second
 	for caller := range object.Caller(3) {
 		b.windows.apply(b.window, claimOf(caller), span{b.env.Now, b.env.Now + time.Minute}, func(place, *wire.Answer) { served = append(served, caller) })
 	}
-	if b.windows.leave(&b.sent[0].place); len(served) != 1 || served[0] != 2 {
+	if b.windows.leave(&b.sent[0].place); len(served) != 1 || served[0] != 1 {
 		t.Errorf("the first place went to %v", served)
 	}
 }
