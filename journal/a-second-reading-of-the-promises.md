@@ -15,7 +15,11 @@ Somebody who had written none of the code listed what the documents promise at c
 [Each new check fails on a doctored record](../audit/promises/check/features_test.go). Single answers, such as an exit code, share one check, and waits another.
 
 ## What it found
-**While a shelf was being recovered, requests for its keys waited out their whole timeout:** 6.0 s of 6, where a stranded shelf refuses in 0.7 s (TIME-3). `recover` had timed only the refusals before the command.
+**While a shelf was being recovered, requests for its keys waited out their whole timeout:** 6.0 s of 6, where a stranded shelf refuses in 0.7 s (TIME-3). `recover` had timed only the refusals before the command. That is [bug 990](bug-990-slow-refusals-during-a-recovery.md).
+
+**LIVE-4 had held by luck.** `three-deaths` broke it in two runs of ten at 69bb45983 and cef3c6593, and in none of eight at c2f9748cf. In the second, a new holder waited for a stranded partner, as the guarantees allow and that row does not. The first left no status.
+
+The other new rows held, and no answer was wrong.
 
 ## Promises that the shorter manual had lost
 None of these changes since 1261a67a had a line in the changelog.
@@ -37,3 +41,4 @@ None of these changes since 1261a67a had a line in the changelog.
 - **"Twelve writers make a holder busy."** At about 250 writes a second, a write after a pause took 0.5 to 1.1 s on full cores. The changelog's 150 ms needs [over 1,000 a second](beats.md), so `quick-failover` now makes sure of that rate.
 - **"A few large calls fill an endpoint's quota."** Those are costly, and ran about once a second. Many small ones fill it, at 2,304 messages of 16 kB with 512 MiB.
 - **"The machine is quiet."** A whole run at c2f9748cf shared it with builds and benchmarks, at a load of 240, and was stopped without a verdict. It had ordered 27,829 operations with no wrong answer, and broken seven rows about waiting.
+  Ten of the scenarios that broke were played again with room, on that commit or a little later, and broke nothing. One of them, `load-fleet`, was stopped before its end.

@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -147,6 +148,21 @@ func TestNothingOfAPlanIsSeenUntilItIsApproved(t *testing.T) {
 		t.Errorf("plan %d was approved, and %d is published", plan, l.successor().ID)
 	}
 	l.MustSettle()
+}
+
+func TestAKeyIsRefusedSoonWhileItsPlanAwaitsApproval(t *testing.T) {
+	if knownbug.Fails(t, 990, `refuses only after`) {
+		return
+	}
+	l := newLoss(t, 4, 10)
+	l.giveUp(true)
+	l.awaitPlan()
+	l.Advance(10 * time.Second)
+	asked := l.Now()
+	l.Get(far, l.keys[0])
+	if took := l.Now() - asked; took > 1500*time.Millisecond {
+		t.Errorf("%s refuses only after %v", far, took)
+	}
 }
 
 func TestABetterSurvivorReplacesAPlanAndItsApproval(t *testing.T) {
