@@ -114,3 +114,20 @@ func TestAPowerCutThatErasesOneRegion(t *testing.T) {
 		})
 	}
 }
+
+// Seoul is away for long enough to leave the roll, on which Tokyo must not then have half of the votes.
+func TestTwoRegionsGoOnThoughOneWasAwayWhenTheThirdWasLost(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 3)
+	keys, _ := objectOnEveryShelf(s)
+	heal := s.Isolate(s.In("seoul")...)
+	s.Advance(20 * time.Second)
+	for _, m := range s.In("tokyo") {
+		m.Kill()
+	}
+	heal()
+	s.Advance(time.Minute)
+	if refused := countRefused(s, "osaka-1", keys); refused > 0 {
+		t.Errorf("%d of %d objects are refused, with two regions of three up: %+v", refused, len(keys), findOutages(s))
+	}
+}
