@@ -69,7 +69,11 @@ func TestProxiesThatCannotCatchUpAskEverybodyLessAndLess(t *testing.T) {
 	t.Parallel()
 	const proxies, seconds = 40, 10
 	small, large := story.Sized(t, 5, proxies/5), story.Sized(t, 10, proxies/5)
-	if each := (latePings(large, 1) - latePings(small, 1)) / proxies; each > seconds/4 {
+	inSmall := latePings(small, 1)
+	if inSmall > 64*seconds {
+		t.Errorf("each of %d proxies is still pinged %d times in %d s", proxies, inSmall, seconds)
+	}
+	if each := (latePings(large, 1) - inSmall) / proxies; each > seconds/4 {
 		t.Errorf("each proxy still pings each other %d times in %d s", each, seconds)
 	}
 	slowDown(large.Machines(), 0)
