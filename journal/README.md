@@ -158,6 +158,7 @@ These were written after the fact.
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
 | [fresh-memory](fresh-memory.md) | why another thread fetches the memory that a busy heap grows into |
 | [two-shelves](two-shelves.md) | why a region's objects stay on all its shelves |
+| [the-cliff](the-cliff.md) | why a proxy fell over at two thirds of its core |
 | [costs-and-floors](costs-and-floors.md) | each cost of an operation beside its floor, and what the next factor of two needs |
 | [rushes](rushes.md) | reads that merge by shelf, and a holder whose thread runs no procedures |
 | [the-hot-holder](the-hot-holder.md) | what a real holder of 18,000 writes a second spends its thread on, and why its sale stays put |

@@ -1,5 +1,22 @@
 # Each cost of an operation, beside its floor
 
+## Where it stands
+After the work on [the cliff](the-cliff.md), on an idle machine of 32 cores. **Each of these goals is still missed.**
+
+| | Goal | Against | At e075f8106 | Ratio |
+|---|---|---|---|---|
+| the real shop: operations for each core-second | 2 | 1261a67a: 4,348, the median of three | 7,322 and 8,363 | **1.68 and 1.92** |
+| the same | 2 | etcd: 5,554 | | **1.32 and 1.51** |
+| the same: the last rate that held | | 1261a67a: 19,914; etcd: 27,953 | 29,960 and 33,555 | |
+| the plain shop: operations for each core-second | 2 | 1261a67a: 7,146 | 10,542 | **1.48** |
+| the usual load: µs an operation | 0.7 | 1261a67a: 1,185 | 840 | **0.71** |
+| the same: checkouts' p99, ms | no worse | 266 | 178 | |
+
+Only the usual load's two runs were made side by side in time, and had their histories checked. The searches began at 29,960 and 33,555, and held only that step. A third held nothing, while the host took up to 26% of the time.
+The last changes, up to cef3c6593, have no quiet run. With 27% stolen they held 29,960 at 6,852 for each core-second, and served 19,476 of 42,092. With 62% stolen they held nothing. On a busy machine they held 33,555, at 8,576.
+A peer's servers share all six cores, and their time leaves out the application. Each proxy is pinned to one core, and its time includes TLS, tokens and procedures.
+
+## Before that
 There were three goals, against 1261a67a. **Two were missed, and the surge's was met.** Each figure is one run of real proxies with TLS and fsync, both builds under the same generator.
 All but the surge had an idle machine of 32 cores to themselves, at bb27ac979.
 
@@ -50,6 +67,7 @@ But writes then waited up to 700 ms for a busy holder's successor, which failed 
 **How to measure on a shared machine.** Runs there drift by a quarter, and its processors count no instructions. So two proxies share each core, one with the change, and a second run swaps them. Single runs of that kind still differ by 5%.
 
 ## The floors
+These profiles are from before the work on the cliff, which changed what a stall costs and hardly what an operation does.
 In µs an operation, with the real shop. A floor is reasoned from the cost of its unit in a tight loop, such as 7 for a TLS exchange, or 52 with a wake-up.
 The profiles include the kernel, and are of six proxies on three cores of a busy machine. On an idle one the busy total is 144.
 
@@ -70,11 +88,11 @@ Those floors cannot be reached as they stand. They are of code and data that are
 The kernel alone takes 12 µs to send an answer.
 
 ## What the next factor of two needs
-1. **No cliff.** A search still ends with the cores 64 to 72% busy, on average. The gap holds them there, since each further operation is cheap. One step later a fifth to a third of the attempts fail, and an operation costs half as much again.
-   We found one cause, [the door's quota](pacing-by-load.md), and the end moved by about a fifth. What begins the fall now is not shown. The proxies are unevenly loaded, and a collection, a compaction
-   or a checkpoint takes up to half of a single core for a moment. Once requests wait at the door, each holds a goroutine, and clients open more connections. By the steps' trend, two more would reach the goal with the real shop.
+1. **The rest of the core.** A search still ends at 64 to 74% busy, on average. The busiest proxy has a tenth more, and a collection takes a quarter to a third of its core for half a second.
+   Checkouts' p99 then passes 512 ms, or the door refuses. Less garbage would help most: an operation allocates 8 to 15 kB, and more as moves become frequent.
+   Past capacity no door can keep the served rate level, since [a refusal costs about as much as a read](the-cliff.md). Only clients that hold back can.
 2. **Fewer connections.** One for each request under way means a system call each way, and cold state in TLS and the kernel. Only clients or balancers that multiplex can change that.
 3. **A log of our own.** Pebble's table, its flushes and its compactions take 4 to 5%, for data that is read only at a start.
-4. **Fewer moves.** An operation causes 0.12, and each is applied twelve times.
+4. **Fewer moves.** An operation causes 0.12, and each is applied twelve times. With one proxy in each region it causes 0.03, there are three replicas, and a core-second does 11,000 to 12,700 operations.
 5. **Fewer wake-ups at the usual load.** An operation there causes 3.7 packets between proxies and 0.7 syncs. Only waiting or [fewer shelves](two-shelves.md) cuts that much, and both cost checkouts.
    A gap of 2 ms would meet the goal of 0.7, by the simulator, for 13 ms at p99. That figure comes first, so we did not take it.

@@ -24,4 +24,4 @@ Three proxies on a core each, at 9,000 operations a second, on a busy machine. O
 | the core, which did not change | 31.0 | 31.9 |
 
 That is 4% of the whole, and the totals of those two runs do not show it. **We had expected 15 to 20%.** We took the misses for the request's data. Most were probably its code, which is as cold when requests come one at a time:
-[reading them in batches](pacing-by-load.md) gained more. A request that waits at the door still holds a goroutine and its buffers, so the crew does nothing for a proxy that is overloaded.
+[reading them in batches](pacing-by-load.md) gained more. A request that waits at the door still holds a goroutine and its buffers, so the crew does nothing for a proxy that is overloaded. [That was mended later](the-cliff.md).
