@@ -1,10 +1,12 @@
 package story_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -90,5 +92,57 @@ func TestAFewSlowProxiesDoNotKeepTheFleetBusy(t *testing.T) {
 	s := story.Sized(t, 5, 8)
 	if usual, now := pingsEach(s), latePings(s, 10); now > 2*usual {
 		t.Errorf("each proxy is pinged %d times, in place of %d", now, usual)
+	}
+}
+
+func TestWithoutALeaderTheEndOfALongCutIsNoticedWithinOnePause(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	t.Parallel()
+	const proxies = 40
+	s := story.Sized(t, 5, proxies/5)
+	for _, id := range s.Atlas().Voters[:3] {
+		s.MachineOf(id).Kill()
+	}
+	heal := s.Isolate(s.In("tokyo")...)
+	s.Advance(30 * time.Second)
+	heal()
+	s.Advance(proxies*100*time.Millisecond + time.Second)
+	for range 100 { // a lease that polls renew too seldom would lapse
+		for _, m := range s.Machines() {
+			if m.Running() && !m.Core().Stats().Ready {
+				t.Fatalf("%v is not ready", m)
+			}
+		}
+		s.Advance(50 * time.Millisecond)
+	}
+}
+
+func TestALongOutageIsReportedLessOftenAndStillBelieved(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	t.Parallel()
+	const proxies = 80
+	s := story.Sized(t, 5, proxies/5)
+	shelf := s.Shelf("tokyo-9")
+	for _, m := range slices.Concat(votersOf(s, shelf)[:3], atlasVoters(s)[:3]) { // so that only its voters can tell
+		m.Kill()
+	}
+	s.Advance(20 * time.Second)
+	hearer := s.Machines()[slices.IndexFunc(s.Machines(), func(m *sim.Machine) bool {
+		return m.Running() && !slices.Contains(votersOf(s, shelf), m)
+	})]
+	reports := story.Watch(s, func(sent story.Sent[*wire.Outage]) bool { return sent.To == hearer && sent.Message.Shelf == shelf })
+	const seconds = 16
+	for range 2 * seconds {
+		s.Advance(time.Second / 2)
+		if !slices.Contains(hearer.Core().Stats().Stranded, shelf) {
+			t.Fatal("the outage was forgotten between two reports")
+		}
+	}
+	if each := len(reports.Seen) / 2; each > seconds/4 {
+		t.Errorf("each voter reported it %d times in %d s", each, seconds)
 	}
 }
