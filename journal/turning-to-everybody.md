@@ -39,6 +39,9 @@ Simulated, messages for each proxy in 10 s, from 20 s after some proxies began t
 The simulator has no links, so those gains are the pauses' alone. On 80 real proxies in 16 regions, we stopped six for 3.75 s of every 5, for 40 s. Each had up to 119 to 148 sockets before, and 59 to 76 after. The fleet lost 3,589 links before and 2,325 after,
 which is about those six proxies' standing links at each stop. Its four shared cores were nearly full both times, so that run says nothing of processor time. Each figure is of one run.
 
+**400 rented machines of one core** then started at once, and played `churn`, which had twice failed to begin on 480. The idle median machine moved 3,450 packets a second, and no link was given up for want of answers before the play ended.
+That start did not lose the atlas's leader, so it shows the good day and not the way out of a bad one.
+
 ## What failed, or was not built
 **Backing off only while not caught up** took the last row from 424 to just 367. A proxy that is 1.5 s behind wins and loses its lease twice a second, and began afresh each time. So a poll now counts as a help only if it beats the leader's answers, and is quick enough to keep a lease.
 
