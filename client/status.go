@@ -76,7 +76,7 @@ type Outage struct {
 
 // Warning is a shortage or a backlog that needs an operator.
 type Warning struct {
-	// Cause is memory, follow_ups_full, follow_ups_late, follow_ups_failed or broken_link.
+	// Cause is memory, follow_ups_full, follow_ups_late, follow_ups_failed, broken_link or bad_host.
 	Cause string `json:"cause"`
 	// Refusing is set if ordinary writes are refused for it.
 	Refusing bool `json:"refusing"`

@@ -48,10 +48,10 @@ We have no such run without the rule, so **its gain is not measured.**
 So a bad host got its own symptom, and its clients go by the rule for a backlog, which asks for room.
 
 **`churn` on 400 machines of one core** then ran with that version, and answered everything. 65 proxies were judged, seven of them twice and none more often. Their median loss was about 60%. Its 18 elections are fewer than its 21 kills.
-But that fleet never called itself settled, and the manual has operators wait for that between leaves. The cure is for a proxy to report its bad host, so that the status can excuse its shelf. That changes a message, and is not in this release.
+But that fleet never called itself settled, and the manual has operators wait for that between leaves. A proxy now reports its bad host. The status warns of it, and no longer waits for its shelf to come home.
 
 ## What it costs
 Each proxy reads `/proc/stat` twice a second on its core's thread. That took 0.46 ms on a busy machine of 32 processors. One that loses over 25% pings a neighbour every 0.4 s.
-While a shelf is away, the cluster does not call itself settled. A region of one proxy is never judged, and nor is a cluster at version 1, whose pongs lack the share. A sale's holder is always full, so a host that is 25 points worse for some seconds costs it a handover.
+A region of one proxy is never judged, and nor is a cluster at version 1, whose pongs lack the share. A sale's holder is always full, so a host that is 25 points worse for some seconds costs it a handover.
 
 The stories only make the kernel *say* that time is stolen. They show the decisions, and not what those gain.

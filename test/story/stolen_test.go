@@ -1,10 +1,12 @@
 package story_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/fitness"
+	"github.com/halden-market/fletch/internal/shell/diagnosis"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -61,6 +63,21 @@ func TestAProxyOnABadHostTurnsClientsAwayOnlyWhileItIsFullAndANeighbourIsNot(t *
 			stutter(s, s.In("osaka")...)
 		}
 		expect(false, "when all are")
+	})
+}
+
+func TestAClusterSettlesWithABadHostAndWarnsOfIt(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key, home := s.Create("osaka-2"), s.Machine("osaka-2")
+		steal(0.55, 0.37, home)
+		s.Advance(8 * time.Second)
+		status := s.Status("tokyo-1")
+		if s.Holder(key) == home || !status.Settled {
+			t.Errorf("%v has the shelf, and settled is %t", s.Holder(key), status.Settled)
+		}
+		if warnings := diagnosis.Warnings(s.Atlas(), status); len(warnings) != 1 || !strings.Contains(warnings[0].Problem, home.Name) {
+			t.Errorf("the warnings are %v", warnings)
+		}
 	})
 }
 

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "db1df76842949cd2"
+const goldenDigest = "c6d4cf0a3fdd8817"

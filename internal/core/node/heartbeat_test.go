@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func newHeartbeat(f *fixture) *heartbeat {
-	return &heartbeat{env: f.Env, host: new(replica.Host), router: locate.NewRouter(f.Env), rand: fixedRand(), witness: newWitness(f.Env, nil, nil)}
+	return &heartbeat{env: f.Env, host: new(replica.Host), record: new(fitness.Record), router: locate.NewRouter(f.Env), rand: fixedRand(), witness: newWitness(f.Env, nil, nil)}
 }
 
 func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {

@@ -495,8 +495,8 @@ func (z *firstFullness) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *since2Fullness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, z.Load)
 	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
@@ -508,6 +508,7 @@ func (z *since2Fullness) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendFloat32(o, z.Refusals[za0001].Rate)
 	}
 	o = msgp.AppendUint8(o, z.Pressure)
+	o = msgp.AppendBool(o, z.BadHost)
 	return
 }
 
@@ -519,8 +520,8 @@ func (z *since2Fullness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Load, bts, err = msgp.ReadUint8Bytes(bts)
@@ -576,6 +577,11 @@ func (z *since2Fullness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pressure")
 		return
 	}
+	z.BadHost, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BadHost")
+		return
+	}
 	o = bts
 	return
 }
@@ -586,7 +592,7 @@ func (z *since2Fullness) Msgsize() (s int) {
 	for za0001 := range z.Refusals {
 		s += 1 + msgp.StringPrefixSize + len(z.Refusals[za0001].Reason) + msgp.StringPrefixSize + len(z.Refusals[za0001].Priority) + msgp.Float32Size
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
@@ -598,7 +604,7 @@ type (
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *Fullness) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Pressure == (Fullness{}).Pressure {
+	if z.Pressure == (Fullness{}).Pressure && z.BadHost == (Fullness{}).BadHost {
 		return (*firstFullness)(z).MarshalMsg(b)
 	}
 	return (*since2Fullness)(z).MarshalMsg(b)
@@ -609,6 +615,7 @@ func (z *Fullness) UnmarshalMsg(b []byte) ([]byte, error) {
 	fields, _, err := msgp.ReadArrayHeaderBytes(b)
 	if err == nil && fields == 3 {
 		z.Pressure = (Fullness{}).Pressure
+		z.BadHost = (Fullness{}).BadHost
 		return (*firstFullness)(z).UnmarshalMsg(b)
 	}
 	return (*since2Fullness)(z).UnmarshalMsg(b)

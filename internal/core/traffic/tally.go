@@ -53,6 +53,8 @@ type Fullness struct {
 	Refusals []Refusals
 	// Pressure is the budget.Pressure on its memory.
 	Pressure uint8 `since:"2"`
+	// BadHost is set while it leaves its shelves to others, because its machine's host steals its time.
+	BadHost bool `since:"2"`
 }
 
 // Refusals is how many operations a second a proxy refuses, for one reason and of one priority.

@@ -1557,7 +1557,7 @@ components:
         required_version: {type: integer, description: The version that every proxy must support. It is above cluster_version only while that rises.}
         placement: {type: string, enum: [adaptive, pull]}
         complete: {type: boolean, description: "False if the atlas's leader was out of reach: then holders, counts and demand are missing."}
-        settled: {type: boolean, description: Every proxy that is up has just answered and leads its own shelf and every shelf has all its voters.}
+        settled: {type: boolean, description: Every proxy that is up has just answered and leads its own shelf and every shelf has all its voters. A proxy on a bad host need not lead.}
         atlas_leader: {type: string}
         atlas_voters: {type: array, items: {type: string}}
         restart_strands: {type: array, items: {type: integer}, description: The shelves that a restart of the answering proxy would strand. 0 is the atlas. Without restart=true it has only those in which the proxy votes.}
@@ -1582,7 +1582,7 @@ components:
             additionalProperties: false
             required: [cause, refusing, problem, advice]
             properties:
-              cause: {type: string, enum: [memory, follow_ups_full, follow_ups_late, follow_ups_failed, broken_link]}
+              cause: {type: string, enum: [memory, follow_ups_full, follow_ups_late, follow_ups_failed, broken_link, bad_host]}
               refusing: {type: boolean, description: Ordinary writes are refused for it.}
               problem: {type: string}
               advice: {type: string}

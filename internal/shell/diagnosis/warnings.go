@@ -10,12 +10,13 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
 // Warnings says what is wrong on shelves that serve, worst first. They follow from the
 // cluster's state and not from its answers, so they show even while no client is being refused.
 func Warnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning {
-	warnings := slices.Concat(memoryWarnings(a, cluster), followUpWarnings(cluster), linkWarnings(a, cluster))
+	warnings := slices.Concat(memoryWarnings(a, cluster), followUpWarnings(cluster), linkWarnings(a, cluster), hostWarnings(a, cluster))
 	refusing := slices.DeleteFunc(slices.Clone(warnings), func(w client.Warning) bool { return !w.Refusing })
 	return append(refusing, slices.DeleteFunc(warnings, func(w client.Warning) bool { return w.Refusing })...)
 }
@@ -28,16 +29,10 @@ var refusedUnder = map[budget.Pressure]string{
 
 func memoryWarnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) (warnings []client.Warning) {
 	for pressure := budget.Full; pressure > budget.None; pressure-- {
-		var names []string
-		for i, f := range cluster.Fullness[:min(len(cluster.Fullness), len(a.Proxies))] { // the leader's atlas may have more
-			if budget.Pressure(f.Pressure) == pressure {
-				names = append(names, a.Proxies[i].Name)
-			}
-		}
+		names := proxiesWhere(a, cluster, func(f traffic.Fullness) bool { return budget.Pressure(f.Pressure) == pressure })
 		if len(names) == 0 {
 			continue
 		}
-		slices.Sort(names)
 		warnings = append(warnings, client.Warning{
 			Cause: "memory", Refusing: pressure >= budget.Severe,
 			Problem: fmt.Sprintf("Memory is short at %s. Shelves with a replica there refuse %s.", enumerate(names), refusedUnder[pressure]),
@@ -45,6 +40,29 @@ func memoryWarnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) (warnings []cl
 		})
 	}
 	return warnings
+}
+
+func hostWarnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning {
+	names := proxiesWhere(a, cluster, func(f traffic.Fullness) bool { return f.BadHost })
+	if len(names) == 0 {
+		return nil
+	}
+	return []client.Warning{{
+		Cause:   "bad_host",
+		Problem: fmt.Sprintf("A host steals too much time from %s. Shelves are handed from there to other voters.", enumerate(names)),
+		Advice:  "If that lasts, move the machine to another host, or give it more cores.",
+	}}
+}
+
+// proxiesWhere names the proxies whose reports show something, in order.
+func proxiesWhere(a *atlas.Atlas, cluster *atlas.ClusterStatus, shows func(traffic.Fullness) bool) (names []string) {
+	for i, f := range cluster.Fullness[:min(len(cluster.Fullness), len(a.Proxies))] { // the leader's atlas may have more
+		if shows(f) {
+			names = append(names, a.Proxies[i].Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 func followUpWarnings(cluster *atlas.ClusterStatus) (warnings []client.Warning) {
