@@ -458,3 +458,20 @@ func TestAPlanWithTheOnlyCopyOutlivesMostOfItsFirstVoters(t *testing.T) {
 	l.approve(plan)
 	l.mustEndWith(l.value)
 }
+
+func TestObjectsUnderReviewAreRefusedAtOnce(t *testing.T) {
+	l := newLoss(t, 4, 10)
+	l.giveUp(true)
+	plan := l.awaitPlan()
+	for i, key := range l.keys {
+		began, ask := l.Now(), func() object.Outcome { return l.Get(far, key).Outcome }
+		if i%2 == 1 {
+			ask = func() object.Outcome { return l.Put(far, key, "3").Outcome }
+		}
+		if outcome := ask(); outcome.Status != object.Unavailable || l.Now()-began > 1500*time.Millisecond {
+			t.Errorf("%s got %s after %v", key, story.Describe(outcome), l.Now()-began)
+		}
+	}
+	l.approve(plan)
+	l.mustEndWith(l.value)
+}
