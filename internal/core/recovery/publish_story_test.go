@@ -12,7 +12,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -151,9 +150,6 @@ func TestNothingOfAPlanIsSeenUntilItIsApproved(t *testing.T) {
 }
 
 func TestAKeyIsRefusedSoonWhileItsPlanAwaitsApproval(t *testing.T) {
-	if knownbug.Fails(t, 990, `refuses only after`) {
-		return
-	}
 	l := newLoss(t, 4, 10)
 	l.giveUp(true)
 	l.awaitPlan()
