@@ -10,4 +10,6 @@ No answer is wrong, but each such request keeps a connection. It breaks TIME-3.
 
 **Cause.** A shelf whose hint named the ended one parked the request, and did not warn its origin.
 
-**Fix.** It warns, as for a stranded shelf. Tests: `TestAKeyIsRefusedSoonWhileItsPlanAwaitsApproval` and `TestObjectsUnderReviewAreRefusedAtOnce`.
+**A fix that failed.** The warning for a stranded shelf also cut short requests that came just after the publication, if the bucket's holder had yet to hear of that. `TestRecoveryFromAStaleSurvivorOrNone` caught it.
+
+**Fix.** It warns, but the origin gives up only while it knows of an outage itself. Tests: `TestAKeyIsRefusedSoonWhileItsPlanAwaitsApproval` and `TestObjectsUnderReviewAreRefusedAtOnce`.
