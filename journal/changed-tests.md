@@ -485,3 +485,27 @@ Each change was read by somebody who had not made it. All others were as strict.
 
 Nobody else has read one more. The Python client's test of a fork in C now uses `os.fork`, and hides that from the client. The bare fork hung its child in 2 runs of 712, and `os.fork` in none of 732.
 It hung inside `getaddrinfo`, probably on the interpreter's own lock, which the mock proxy's thread was awaiting at the fork. A pause before the fork made it worse.
+
+## From c2f9748c on
+This goes up to d5a93777. Somebody who had not made them read the changes in both tables, except where a row says otherwise. Tests that only gained a demand or followed a signature are not listed.
+
+**These are weaker.**
+
+| Test | No longer demands | Why |
+|---|---|---|
+| `TestProxiesThatCannotCatchUpAskEverybodyLessAndLess` (was the expected failure of bug 862) | At most two pings in 10 s for each pair of 40 proxies. That limit now holds only for the growth from 40 to 80 proxies. The total may be 16 for each pair, and is about 14, where it was 77. `-short` skips the test | The pings to the atlas's five voters alone made six for each pair. It now also demands that all are ready 5 s after the fault |
+| `TestEachPrioritysQuotaFollowsTheLengthOfPolls`, `TestALowerPrioritysQuotaShrinksFirst` | That low priority gives way before normal outside a rush. Their steps and bounds are the same, but are played in a rush | [The rule has changed](the-cliff.md). `TestAStallOfABusyProxyRefusesNobody` demands the new one |
+| `TestBuyersPassBrowsersAtTheDoor` | That browsers give way at polls of 40 ms. Its polls take 60 | That is still twice low priority's limit, which rose from 20 ms to 30 |
+| `TestFrequentCollectionsGetMoreRoomWithinTheLimit` | That a heap which is already rushed loses its extra room when it grows fast. It now demands the opposite | [The rule has changed](the-cliff.md). One that is not yet rushed still gets no such room |
+
+**These are as strict, or stricter.**
+
+| Test | Change |
+|---|---|
+| `TestHeadsInWholeRecordsLeaveAProxyToItsClients` | The mark of [bug 864](bug-864-large-heads-exceed-their-share.md), which let it fail, is gone. Its limit of 0.9 processors is unchanged |
+| The tests of bugs 701 and 860 | Their marks are gone too. Only its author has read that of 701 |
+| `TestMergedSetsAreExposedIfEitherWas`, `TestSetsThatMergeStayExposed`, `TestACourierGetsItsBatchOnlyOnceItCompletesTheQuorum` | They make the same demands of objects' histories, since the table of sets is gone |
+| `TestAReceiptIsFoundWhileItsSpillHasYetToCommit` | It had ceased to reach a spill, and both its breakages survived. Its large writes now commit before the stall |
+| `TestAProcedureThatDeletesSoonGetsATrial`, `TestAProcedureCanDeleteBesideCallsThatAreRefused` | All proxies are full, where one follower was for under a second. A call that frees nothing must still be refused at the end |
+| `TestShortAudit`, and the audit's load | It deploys amid its faults, and doctors its record. Half of all attempts have `Fletch-Sent`. Judged only by their authors |
+| The audit's scenario `feed` | Its checks judge the record, and also demand each change once, as it was acknowledged. The copy is compared with the record's last reading, and not with fresh reads. Judged only by its author |
