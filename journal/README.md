@@ -12,7 +12,7 @@ A file tells what was known when it was written, and points forward where later 
 ## Bugs
 Each bug that has been found since 52a7f88 has a file here, `bug-NN-name.md`, and `make bugs` lists them with their states. A review of 52a7f88 found those up to 85.
 Testers and the fixing found those from 100 on. [early-bugs](early-bugs.md) has the earlier ones, and the README describes [those that are open](../README.md#known-issues).
-[what-correctness-cost](what-correctness-cost.md) measures their fixes together. The tests that their fixes changed [have been checked](changed-tests.md).
+[what-correctness-cost](what-correctness-cost.md) measures their fixes together. [changed-tests](changed-tests.md) says which tests have changed, and what each no longer demands.
 
 ## Where it began, and where it stands
 | | |
@@ -20,10 +20,9 @@ Testers and the fixing found those from 100 on. [early-bugs](early-bugs.md) has 
 | [baseline](baseline.md) | the first commit on which a checkout worked, and its figures |
 | [a-real-shop](a-real-shop.md) | expiry, the time and shoppers' tokens in the benchmark, and what they cost 1261a67a |
 | [full-scale](full-scale.md) | 400 and 1,000 proxies, and what limits the slowest 1% of checkouts |
+| [where-checkout-stands](where-checkout-stands.md) | `peak` beside the first release, and `brownout`, three times each |
 | [first-runs-of-the-target](first-runs-of-the-target.md) | `record-sale` on 400 real proxies, and 1,000 machines of one core |
-| [stolen-time](stolen-time.md) | when a proxy on a bad host gives its work away |
-| [turning-to-everybody](turning-to-everybody.md) | why a slow proxy of a large fleet stayed slow, and what bounds its polls and links |
-| [final-runs-of-the-target](final-runs-of-the-target.md) | the same on the final code, with bad days and a long run |
+| [final-runs-of-the-target](final-runs-of-the-target.md) | those runs on the final code, with bad days and a long run |
 
 ## The foundations
 These were written after the fact.
@@ -42,7 +41,7 @@ These were written after the fact.
 | [bad-days](bad-days.md) | the goals for bad days at 400 proxies, beside what real machines measured, and what is left |
 | [on-sale](on-sale.md) | the goals for watches, follow-ups, allotments and backups, beside what real machines measured |
 | [crossing-once](crossing-once.md) | baskets over two events in one round trip, and what made gridlock worse on the way |
-| [the-slowest-baskets](the-slowest-baskets.md) | three second crossings of a sale's baskets, and why one central database keeps the better p99 there |
+| [the-slowest-baskets](the-slowest-baskets.md) | why a sale's baskets crossed the world twice, and why one central database keeps the better p99 there |
 | [the-centre](the-centre.md) | objects that are wanted more often than they can be lent |
 | [going-home](going-home.md) | why objects stayed where trouble had put them, and the cost by which they now leave |
 | [evening-out](evening-out.md) | placement that knows about load, and puts buyers before watchers |
@@ -63,30 +62,36 @@ These were written after the fact.
 | [tabs](tabs.md) | a stream that a browser's tabs share, and what HTTP/2 would have cost |
 | [read-leases](read-leases.md) | copies for readers in other regions: built, measured and taken out |
 
+## One very hot event
+| | |
+|---|---|
+| [hot-holder](hot-holder.md) | what a visit costs a hot holder, and running its procedures ahead on another processor |
+| [rushes](rushes.md) | reads that merge by shelf, and a holder whose thread runs no procedures |
+| [early-rejections](early-rejections.md) | saying "sold out" without going to the block, exactly and for good |
+| [the-hot-holder](the-hot-holder.md) | what a real holder of 18,000 writes a second spends its thread on, and why its sale stays put |
+| [a-full-holder](a-full-holder.md) | why requests waited for carts at a full holder, and why checkouts pass its whole backlog |
+| [the-holders-other-work](the-holders-other-work.md) | the tables, the thread and the other roles of a sale's holder, and what its watchers' lag came from |
+| [allotments](allotments.md) | a worldwide sale at local speed, by lending seats to regions; the sizes and shapes that were tried |
+
 ## Surviving faults
 | | |
 |---|---|
 | [replica-placement](replica-placement.md) | five replicas, and where they go |
 | [rejoining](rejoining.md) | one rule for restarts, old disks and power cuts |
+| [witnesses](witnesses.md) | how a group whose disks all went back comes to stop |
+| [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
 | [failover](failover.md) | shortening the stall when a holder or a whole region dies |
 | [fitness](fitness.md) | taking the work from a proxy or region that is slow but alive, or flaps |
-| [admission](admission.md) | a door at each proxy and a window for each holder, in place of the throttle, credits and gates; why that was not enough |
-| [keeping-up](keeping-up.md) | what a full proxy spends its time on, and the changes that ended the collapse |
-| [slow-is-not-dead](slow-is-not-dead.md) | telling load from a stutter, and planning successors so that they do not pile up |
-| [a-saturated-holder](a-saturated-holder.md) | why a slow region collapses its neighbours, what is mended, and what is not |
+| [stolen-time](stolen-time.md) | when a proxy on a bad host gives its work away |
+| [turning-to-everybody](turning-to-everybody.md) | why a slow proxy of a large fleet stayed slow, and what bounds its polls and links |
 | [real-delays](real-delays.md) | what jitter and loss between regions cost |
 | [patience](patience.md) | how long followers wait for a silent leader |
 | [beats](beats.md) | replacing a busy holder at the speed of the network |
-| [draining a backlog](draining-a-backlog.md) | the eight things that multiplied the work after a fault: turns, resends, handshakes, tokens and the lab's own copies |
-| [oldest first](oldest-first.md) | why a quick failover shut the windows; serving the refused by age; why checkouts lost to holds |
-| [silence and overload](silence-and-overload.md) | why a stall must not shrink windows; shedding sales from a full proxy |
-| [missed voters](missed-voters.md) | replacing a dead voter in two seconds |
-| [closed ports](closed-ports.md) | crash waves with all objects, and where a real failover's time went |
+| [missed-voters](missed-voters.md) | replacing a dead voter in two seconds |
+| [closed-ports](closed-ports.md) | crash waves with all objects, and where a real failover's time went |
 | [survivors](survivors.md) | a rule for restarts after a region's loss, and why it was not built |
 | [leaving](leaving.md) | why a planned leave stalled as long as a crash, and a handover to the dead longer |
 | [rolling-deploys](rolling-deploys.md) | why a deploy collapsed 400 proxies; shelves that wait for a new proxy, and deltas of the atlas |
-| [overload](overload.md) | rationing a hot object without feeding the rush |
-| [failing-fast](failing-fast.md) | backlogs that fed themselves; gates at the origin, warnings of stranded shelves, and a steadier throttle |
 | [outages](outages.md) | how every proxy learns within a second that a shelf cannot serve, and which attempts then end |
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
@@ -106,9 +111,22 @@ These were written after the fact.
 | [changing-voters](changing-voters.md) | how a write was lost, and who may erase a replica |
 | [wrong-clocks](wrong-clocks.md) | remembering which IDs are too old, when clocks have jumped |
 | [settled](settled.md) | when an operator may take the next proxy down |
-| [storefront](storefront.md) | a shop with no backend: one account for each person, payments that repeat, and shoppers' wrong clocks |
 | [telling-slow-from-silent](telling-slow-from-silent.md) | when a client sends a copy to another proxy |
 | [client-retries](client-retries.md) | when a client may say "refused" |
+
+## Surviving overload
+| | |
+|---|---|
+| [overload](overload.md) | rationing a hot object without feeding the rush |
+| [failing-fast](failing-fast.md) | backlogs that fed themselves; gates at the origin, warnings of stranded shelves, and a steadier throttle |
+| [admission](admission.md) | a door at each proxy and a window for each holder, in place of the throttle, credits and gates; why that was not enough |
+| [keeping-up](keeping-up.md) | what a full proxy spends its time on, and the changes that ended the collapse |
+| [slow-is-not-dead](slow-is-not-dead.md) | telling load from a stutter, and planning successors so that they do not pile up |
+| [a-saturated-holder](a-saturated-holder.md) | why a slow region collapses its neighbours, what is mended, and what is not |
+| [silence-and-overload](silence-and-overload.md) | why a stall must not shrink windows; shedding sales from a full proxy |
+| [draining-a-backlog](draining-a-backlog.md) | the eight things that multiplied the work after a fault: turns, resends, handshakes, tokens and the lab's own copies |
+| [oldest-first](oldest-first.md) | why a quick failover shut the windows; serving the refused by age; why checkouts lost to holds |
+| [the-cliff](the-cliff.md) | why a proxy fell over at two thirds of its core |
 | [clients-under-overload](clients-under-overload.md) | waiting for a turn, and holding back only what would be refused |
 
 ## Surviving strangers and bad code
@@ -120,14 +138,24 @@ These were written after the fact.
 | [memory](memory.md) | one budget for a proxy's memory, and how a holder can refuse a write |
 | [costly-calls](costly-calls.md) | a limit on real time, and a fair share of it for calls that use much |
 | [bad-deploys](bad-deploys.md) | telling a procedure's errors from its rejections, and removing and rolling back modules |
-| [testing-procedures](testing-procedures.md) | what `fletch test` runs on, and how its seeds order follow-ups |
-| [found-keys](found-keys.md) | how a call gains objects as it runs, and still runs once and finishes |
-| [building-at-ten-times](building-at-ten-times.md) | the times of tests, deploys, types and found keys, through each interface |
-| [signatures](signatures.md) | where declared types are checked, and what is written for the clients |
-| [loading-files](loading-files.md) | a module of several files as one source, and the built-in functions that a shop lacked |
 | [lost-tokens](lost-tokens.md) | replacing a lost admin token from a proxy's machine, and logging what admins do |
 | [callers](callers.md) | users' own JWTs: where keys are kept, where rules are checked, and what a shopper could gain by cheating |
 | [valid-accounts](valid-accounts.md) | bots with valid accounts, which drew an event from its buyers and filled memory with receipts |
+
+## Building a shop
+| | |
+|---|---|
+| [follow-ups](follow-ups.md) | scheduled calls that run exactly once; what carries them, and how a wave yields to shoppers |
+| [endpoint-quotas](endpoint-quotas.md) | how much an endpoint that is down may pile up, and how that is dropped in seconds |
+| [found-keys](found-keys.md) | how a call gains objects as it runs, and still runs once and finishes |
+| [signatures](signatures.md) | where declared types are checked, and what is written for the clients |
+| [loading-files](loading-files.md) | a module of several files as one source, and the built-in functions that a shop lacked |
+| [testing-procedures](testing-procedures.md) | what `fletch test` runs on, and how its seeds order follow-ups |
+| [building-at-ten-times](building-at-ten-times.md) | the times of tests, deploys, types and found keys, through each interface |
+| [storefront](storefront.md) | a shop with no backend: one account for each person, payments that repeat, and shoppers' wrong clocks |
+| [change-feeds](change-feeds.md) | where the backlog of a feed lives, and how it is read |
+| [erasure](erasure.md) | how deleted values leave the disks, and why receipts cannot be hurried |
+| [live-import](live-import.md) | reading CSV without guesses, and writing it beside a sale |
 
 ## What an operation costs
 | | |
@@ -151,27 +179,16 @@ These were written after the fact.
 | [one-thread](one-thread.md) | the second, which runs a proxy on one processor |
 | [core-costs](core-costs.md) | less CPU and garbage in the core |
 | [fewer-packets](fewer-packets.md) | what an operation sends at the peak, and what it need not |
-| [hot-holder](hot-holder.md) | what a visit costs a hot holder, and running its procedures ahead on another processor |
 | [direct-log](direct-log.md) | syncs that bypass the kernel's cache |
 | [the-crew](the-crew.md) | serving requests without a goroutine for each |
 | [the-shortcut](the-shortcut.md) | running procedures without the interpreter |
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
 | [fresh-memory](fresh-memory.md) | why another thread fetches the memory that a busy heap grows into |
 | [two-shelves](two-shelves.md) | why a region's objects stay on all its shelves |
-| [the-cliff](the-cliff.md) | why a proxy fell over at two thirds of its core |
 | [costs-and-floors](costs-and-floors.md) | each cost of an operation beside its floor, and what the next factor of two needs |
-| [rushes](rushes.md) | reads that merge by shelf, and a holder whose thread runs no procedures |
-| [the-hot-holder](the-hot-holder.md) | what a real holder of 18,000 writes a second spends its thread on, and why its sale stays put |
-| [the-holders-other-work](the-holders-other-work.md) | the tables, the thread and the other roles of a sale's holder, and what its watchers' lag came from |
-| [a-full-holder](a-full-holder.md) | why requests waited for carts at a full holder, and why checkouts pass its whole backlog |
-| [early-rejections](early-rejections.md) | saying "sold out" without going to the block, exactly and for good |
 | [time-by-date](time-by-date.md) | checking `ctx.now` against the request's date, in place of a round trip |
-| [capacity](capacity.md) | what all that comes to, in operations a second per core |
-| [where-checkout-stands](where-checkout-stands.md) | `peak` beside the first release, and `brownout`, three times each |
+| [capacity](capacity.md) | what these savings come to, in operations a second per core |
 | [large-fleets](large-fleets.md) | plans and pings that grew with the square of the fleet |
-| [endpoint-quotas](endpoint-quotas.md) | how much an endpoint that is down may pile up, and how that is dropped in seconds |
-| [follow-ups](follow-ups.md) | scheduled calls that run exactly once; what carries them, and how a wave yields to shoppers |
-| [allotments](allotments.md) | a worldwide sale at local speed, by lending seats to regions; the sizes and shapes that were tried |
 
 ## Knowing that it is right, and measuring it
 | | |
@@ -192,16 +209,12 @@ These were written after the fact.
 | [drawn-workloads](drawn-workloads.md) | random workloads, and a rule for having recovered |
 | [releases](releases.md) | how packages are built, and which runs the README quotes |
 | [the-gate](the-gate.md) | where CI's time goes, and how it fits into 25 minutes |
+| [the-first-audit](the-first-audit.md) | the first check of the promises from outside, and what it tried |
 | [a-manual-that-can-be-read](a-manual-that-can-be-read.md) | a new reader's stumbles, where the manual's words went, and what makes the first audit's checks now |
 | [a-second-reading-of-the-promises](a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
 | [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
-| [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
-| [witnesses](witnesses.md) | how a group whose disks all went back comes to stop |
-| [change-feeds](change-feeds.md) | where the backlog of a feed lives, and how it is read |
-| [erasure](erasure.md) | how deleted values leave the disks, and why receipts cannot be hurried |
-| [live-import](live-import.md) | reading CSV without guesses, and writing it beside a sale |
 
 ## Decisions without a file
 These came with the design, and no rival was built: the atlas, off the path of operations; judging time
