@@ -12,7 +12,7 @@ On 400 real proxies, [the hot holder](the-hot-holder.md) took 60 to 75 µs of it
 The two later runs had a tenth of the background load and of the watchers, so not all of the gain is the code's.
 
 ## Seeing it in the simulator
-The simulator had shown no waiters only because its holder was never full. With slower processors it makes 13,000 writes a second, and has 100 to 260. This takes about a minute:
+A *waiter* is a request at the holder whose objects have yet to come. The simulator had shown none only because its holder was never full. With slower processors it makes 13,000 writes a second, and has 100 to 260. This takes about a minute:
 
 ```
 fletch-lab sim --cores 40 --proxies 5 --workload lab/plans/full-holder.json --slowdown 1.7 --busiest 1 --no-check
@@ -29,7 +29,7 @@ With `--cpu-profile`, the samples tagged with the holder's name gave about 46 µ
 | the helper runs waiters | 13,485 | 111 | 75 | 294, 820 | 4,924 |
 | visitors' expiries are left to their homes | 13,196 | 99 | 40 | 308, 1,032 | 4,901 |
 
-These are single runs, and differences of a few percent are chance. The p99 that is left comes from the phase's first and last seconds. The others had 440 to 680 ms in a run like the fourth.
+The helper is the thread that runs procedures ahead. These are single runs, and differences of a few percent are chance. The p99 that is left comes from the phase's first and last seconds. The others had 440 to 680 ms in a run like the fourth.
 
 ## Who waited
 We had suspected slow couriers, or carts that went home too early. Counting each waiter's cause showed otherwise. Most were **a client's copy, or a hold's expiry, whose cart was already in the holder's queue** for another request.

@@ -6,7 +6,7 @@ Found by: `TestHeadsInWholeRecordsLeaveAProxyToItsClients`
 
 **How it showed.** The proxy used 0.91 and 1.00 processors on an idle machine, and up to 1.05 on a busy one. The limit is 0.9, and one run at ccb4af47 had 0.80. Where we looked, clients' p99 rose by 2 ms, and no write failed.
 
-**Cause.** The throttle let through about 7,000 requests a second, at an estimated 69 µs each, and timed only their parsing. The answer's write, the passing on of the seat and the waking of the next goroutine were not timed.
+**Cause.** The throttle let through about 7,000 requests a second, at an estimated 69 µs each, and timed only their parsing. The answer's write, the passing on of its seat at the throttle and the waking of the next goroutine were not timed.
 Those wake other cores, which costs most where many are idle. So on three shared cores the test passed, at 0.59, though a profile had a third of the time there.
 
 **Fix.** A stranger's write is timed together with the passing on of its seat. It counts for at most 200 µs, since a longer one has waited for its reader. And each wait for the throttle costs 20 µs.

@@ -16,7 +16,7 @@ Most refusals were of reads, at windows of about ten places that were marked ful
 | Whether the holder is full | also the waits of the failover's own backlog | windows halved just when they were needed | only requests that left after the news |
 | How fast a window grows back | a memory of 2.5 s | a third in each round trip of 0.4 s, beside an empty queue | the present wait: it doubles again as that nears zero |
 | Who is next among users that are due together | the heap | all who come in a stall are due together, so the oldest could expire while newer ones left | who asked first |
-| Who gets a place in a rush | a lot | one who returned began again, so the longest wait was the whole overload | her age, against that of those being served |
+| Who gets a place in a rush | chance | one who returned began again, so the longest wait was the whole overload | her age, against that of those being served |
 | When an unfit voter campaigns | its turn, 2 s later | if only unfit voters had the whole log, no leader for 3.2 s (simulated) | at most a ballot after it has refused a candidate for its log |
 
 The origin remembers whom it has given a turn. An operation's ID has a date too, which would also hold across proxies, but a bot could backdate it.

@@ -16,7 +16,7 @@ On [400 real proxies](first-runs-of-the-target.md), three machines lost 35 to 45
 So the harm comes when a machine has no idle time left. One with eight cores lost 60% for half a minute, and had no slow round. Probably much of that is the wait of an idle processor that wakes, since the share often rose when the load fell.
 
 - 42 of the 49 were on machines with three proxies on five cores, which were 64% full at the median. Two proxies on five cores had one case.
-- Bangkok and Santiago had 478,000 of the 504,000 reads that were refused on a holder's behalf. Those two had the three machines, and in both the hub was on one.
+- Bangkok and Santiago had 478,000 of the 504,000 reads that were refused on a holder's behalf. Those two had the three machines, and each region's hub was on one of them.
 - The other 13 cases were in Sydney, Auckland and Bangkok, on machines that were 68 to 87% full and lost under 15%. Nothing here helps those. They need more cores.
 
 ## The options
@@ -38,7 +38,7 @@ On 480 of one core it picks 148 at some time in several starts and runs, so such
 - **Proxies on one machine** read the same numbers, and refuse shelves for 2 s before the first of them gives any away. A shelf whose two home voters share a machine thus goes abroad.
 
 ## On rented machines
-The first version ran on 200 proxies, mostly three to a machine of three cores, under the whole sale. Twelve of the 67 machines were judged at some time. Shelves left by handovers, and came back 5 s after a host got better.
+The first version ran on 200 proxies, mostly three to a machine of three cores, under the whole sale. Twelve of the 67 machines were judged to have a bad host at some time. Shelves left by handovers, and came back 5 s after a host got better.
 We have no such run without the rule, so **its gain is not measured.**
 
 **That version was wrong about clients.** It used the symptom `starved`, under which one late pong turns all clients away until the symptom ends. A stop ends in seconds, but a bad host lasts for minutes.
@@ -47,7 +47,7 @@ We have no such run without the rule, so **its gain is not measured.**
 
 So a bad host got its own symptom, and its clients go by the rule for a backlog, which asks for room.
 
-**`churn` on 400 machines of one core** then ran with that version, and answered everything. 65 proxies were judged, seven of them twice and none more often. Their median loss was about 60%. Its 18 elections are fewer than its 21 kills.
+**`churn` on 400 machines of one core** then ran with that version, and answered everything. 65 proxies got that verdict, seven of them twice and none more often. Their median loss was about 60%. Its 18 elections are fewer than its 21 kills.
 But that fleet never called itself settled, and the manual has operators wait for that between leaves. A proxy now reports its bad host. The status warns of it, and no longer waits for its shelf to come home.
 
 ## What it costs
