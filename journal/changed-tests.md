@@ -503,7 +503,7 @@ This goes up to d5a93777. Somebody who had not made them read the changes in bot
 | Test | Change |
 |---|---|
 | `TestHeadsInWholeRecordsLeaveAProxyToItsClients` | The mark of [bug 864](bug-864-large-heads-exceed-their-share.md), which let it fail, is gone. Its limit of 0.9 processors is unchanged |
-| The tests of bugs 701 and 860 | Their marks are gone too. Only its author has read that of 701 |
+| The tests of bugs 701 and 860 | Their marks are gone too |
 | `TestMergedSetsAreExposedIfEitherWas`, `TestSetsThatMergeStayExposed`, `TestACourierGetsItsBatchOnlyOnceItCompletesTheQuorum` | They make the same demands of objects' histories, since the table of sets is gone |
 | `TestAReceiptIsFoundWhileItsSpillHasYetToCommit` | It had ceased to reach a spill, and both its breakages survived. Its large writes now commit before the stall |
 | `TestAProcedureThatDeletesSoonGetsATrial`, `TestAProcedureCanDeleteBesideCallsThatAreRefused` | All proxies are full, where one follower was for under a second. A call that frees nothing must still be refused at the end |
