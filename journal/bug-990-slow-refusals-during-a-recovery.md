@@ -1,6 +1,6 @@
 # Bug 990: the keys of a shelf that is being recovered are refused only at the timeout
 
-State: fixed
+State: fixed in part
 
 Found by: the audit's `recover-review`
 
@@ -13,3 +13,5 @@ No answer is wrong, but each such request keeps a connection. It breaks TIME-3.
 **A fix that failed.** The warning for a stranded shelf also cut short requests that came just after the publication, if the bucket's holder had yet to hear of that. `TestRecoveryFromAStaleSurvivorOrNone` caught it.
 
 **Fix.** It warns, but the origin gives up only while it knows of an outage itself. Tests: `TestAKeyIsRefusedSoonWhileItsPlanAwaitsApproval` and `TestObjectsUnderReviewAreRefusedAtOnce`.
+
+**What is left.** On real processes `recover-review` still waited 6.0 s at 8d67ad8, so the stories do not cover its case. That is not traced, and no test in CI shows it.
