@@ -28,9 +28,13 @@ func eraserOf(a *atlas.Atlas, id, after atlas.Version) (e eraser) {
 		if e == nil {
 			e = eraser{}
 		}
-		e[string(erasure.Key)] = erasure.Through
+		e.add(erasure)
 	}
 	return e
+}
+
+func (e eraser) add(erasure atlas.Erasure) {
+	e[string(erasure.Key)] = max(e[string(erasure.Key)], erasure.Through)
 }
 
 // apply returns a run with markers in the place of the values, and reports whether it had any.
@@ -38,16 +42,27 @@ func (e eraser) apply(r run) (_ run, changed bool) {
 	if len(e) == 0 {
 		return r, false
 	}
-	records := make([]byte, 0, len(r.records))
-	_ = Each(r.records, func(record *Record, encoded []byte) bool { // this store has encoded them
-		if e.eraseIn(record) {
-			records, changed = record.appendTo(records), true
-		} else {
+	untouched := 0
+	var records []byte                                              // most runs have nothing to erase, and are not copied
+	_ = Each(r.records, func(record *Record, encoded []byte) bool { // a store has encoded them
+		erased := e.eraseIn(record)
+		if erased && !changed {
+			records = append(make([]byte, 0, len(r.records)), r.records[:untouched]...)
+			changed = true
+		}
+		switch {
+		case erased:
+			records = record.appendTo(records)
+		case changed:
 			records = append(records, encoded...)
+		default:
+			untouched += len(encoded)
 		}
 		return true
 	})
-	r.records = records
+	if changed {
+		r.records = records
+	}
 	return r, changed
 }
 
@@ -114,17 +129,18 @@ func (s *Store) rewrite(seg *segment, e eraser) error {
 	return errors.Join(err, s.files.Sync(nil))
 }
 
-// erasedCopy returns no data if there is nothing to erase.
+// erasedCopy returns no data if there is nothing to erase. A torn end cannot be searched, so that always goes.
 func (s *Store) erasedCopy(seg, was *segment, e eraser) (data []byte, blocks []block, err error) {
 	old, err := s.blocksOf(seg, was)
 	var reader blockReader
-	found := false
+	found, whole := false, int64(0)
 	for _, b := range old {
 		r, err := reader.read(s.files, was.name(), b)
 		if err != nil {
 			return nil, nil, err
 		}
 		encoded := reader.packed
+		whole += int64(len(encoded))
 		if r, changed := e.apply(r); changed {
 			encoded, b.header = encodeBlock(nil, &r)
 			found = true
@@ -132,7 +148,7 @@ func (s *Store) erasedCopy(seg, was *segment, e eraser) (data []byte, blocks []b
 		blocks = append(blocks, block{b.header, int64(len(data))})
 		data = append(data, encoded...)
 	}
-	if !found {
+	if err != nil || !found && whole == was.size {
 		return nil, nil, err
 	}
 	return data, blocks, nil
