@@ -161,11 +161,7 @@ func TestABrowserKeepsNoAnswerToAServiceToken(t *testing.T) {
 func TestLongRequestsThatNeverEndKeepNoWatchOut(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Read: time.Hour}})
 	long := keyRange(strings.Repeat("k", 100), 0, 64)
-	reading := func() int {
-		h.server.longHeads.mu.Lock()
-		defer h.server.longHeads.mu.Unlock()
-		return len(h.server.longHeads.conns)
-	}
+	reading := h.server.buffers.Lent
 	var conns []net.Conn
 	for i := range maxLongHeads + 10 {
 		c, err := net.Dial("tcp", h.addr)

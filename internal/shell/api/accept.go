@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Server) accept(raw net.Conn) {
-	c := new(conn)
+	c := &conn{patience: s.config.Limits.Write}
 	c.Open(rawio.AnsweringConn(raw), source.Of(raw), s.shares)
 	c.Conn = &c.Socket
 	if !s.conns.Admit(&c.Connection) {

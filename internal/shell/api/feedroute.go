@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/feeds"
@@ -26,7 +27,7 @@ const (
 
 // FeedPager is feeds.Service.
 type FeedPager interface {
-	Page(context.Context, feeds.Request) (*changefeed.Page, error)
+	Page(context.Context, feeds.Request) (_ *changefeed.Page, release func(), _ error)
 	Sizes() map[atlas.Version]int64
 }
 
@@ -51,8 +52,12 @@ func (s *Server) readFeed(x *exchange) *problem.Problem {
 	request.Wait = min(request.Wait, x.Timeout/2)
 	ctx, cancel := context.WithTimeout(context.Background(), x.Timeout)
 	defer cancel()
+	wanted, stop := x.conn.WhileWanted(x.Timeout)
+	defer stop()
+	request.Token, request.Wanted = x.Token.Name, wanted
 	x.conn.Socket.Rest()
-	page, err := s.config.Feeds.Page(ctx, request)
+	page, release, err := s.config.Feeds.Page(ctx, request)
+	defer release()
 	switch {
 	case errors.Is(err, changefeed.ErrExpired):
 		return problem.SnapshotExpired.Because("%v: start again from a new one", err)
@@ -64,8 +69,16 @@ func (s *Server) readFeed(x *exchange) *problem.Problem {
 	if p := s.reauthorize(x); p != nil { // the page may have changes from after a revocation
 		return p
 	}
-	encoded, err := feeds.EncodePage(page, spec.PreviousValues)
-	if err != nil {
+	return s.answerPage(x, page, spec.PreviousValues)
+}
+
+func (s *Server) answerPage(x *exchange, page *changefeed.Page, previousValues bool) *problem.Problem {
+	encoded, err := feeds.EncodePage(page, previousValues, func(bytes int) bool {
+		return bytes <= admit.SmallAnswer || s.answers.Admit(x.Connection, x.audience(), bytes, time.Now())
+	})
+	if errors.Is(err, feeds.ErrBusy) {
+		return problem.Overloaded.Because(admit.LargeAnswers)
+	} else if err != nil {
 		return problem.Broken.Because("%v", err)
 	}
 	x.answer(encoded)

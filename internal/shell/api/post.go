@@ -198,7 +198,7 @@ func (p *post) start(d *desk, x *exchange, head []byte, refusal *problem.Problem
 	switch s := p.server; {
 	case refusal != nil:
 		p.send(d, x, refusal)
-	case s.objects.CanStart(&x.incoming):
+	case s.objects.CanStart(&x.incoming) && p.conn.Commit():
 		p.pause(x, head)
 		s.objects.Start(&x.incoming, p.replied)
 	default:
@@ -234,15 +234,13 @@ func (p *post) answer() {
 func (p *post) send(d *desk, x *exchange, failure *problem.Problem) {
 	s, c := p.server, p.conn
 	s.conclude(x, failure)
-	now := time.Now()
-	_ = c.Socket.SetWriteDeadline(now.Add(s.config.Limits.Write))
-	if d.write(c.Conn) != nil || d.ctx.Response.ConnectionClose() {
+	if d.write(c) != nil || d.ctx.Response.ConnectionClose() {
 		p.release(mustClose)
 		return
 	}
 	s.trackState(c, fasthttp.StateIdle)
 	c.answers++
-	p.putOffParking(now)
+	p.putOffParking(time.Now())
 	if !c.regular {
 		p.release(unusualRequest)
 		return

@@ -38,14 +38,14 @@ var reasonByDetail = map[string]string{
 // reasonOf says in a word why an operation got 429 or 503.
 func reasonOf(p *problem.Problem) string {
 	switch {
-	case p.Detail == node.Diverting:
+	case p.Cause == node.Diverting:
 		return "diverted"
 	case p.Status == http.StatusServiceUnavailable:
 		return "unavailable"
 	case p.Code == problem.RateLimited.Code:
 		return "caller"
 	}
-	return cmp.Or(reasonByDetail[p.Detail], "other")
+	return cmp.Or(reasonByDetail[p.Cause], "other")
 }
 
 // refusedPriority is an operation's priority, as far as it had been read when it was refused.

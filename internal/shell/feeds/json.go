@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"bytes"
 	"encoding/json"
 	"strconv"
 	"time"
@@ -10,7 +11,8 @@ import (
 )
 
 // EncodePage writes a client.FeedPage. Its changes are written by hand, since they are nearly all of it, and are JSON already.
-func EncodePage(page *changefeed.Page, previousValues bool) ([]byte, error) {
+// It asks for room for the result, and a line's end, before it takes any. Without that it returns ErrBusy.
+func EncodePage(page *changefeed.Page, previousValues bool, findRoom func(bytes int) bool) ([]byte, error) {
 	head := client.FeedPage{Cursor: page.Cursor.String(), Snapshot: page.Snapshot, CaughtUp: !page.More && len(page.Unreached) == 0}
 	for _, gap := range page.Gaps {
 		head.Gaps = append(head.Gaps, client.FeedGap{Shelf: uint32(gap.Shelf), Reason: string(gap.Reason), Operations: gap.Operations})
@@ -22,18 +24,19 @@ func EncodePage(page *changefeed.Page, previousValues bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := len(encoded) + 64
-	for _, records := range page.Records {
-		size += 2 * len(records)
+	const end = "]}"
+	encoded = append(encoded[:len(encoded)-1], `,"changes":[`...)
+	size := len(encoded) + len(end+"\n")
+	w := pageWriter{snapshot: page.Snapshot, previousValues: previousValues}
+	if err := w.each(page, func(changes []byte) { size += len(changes) }); err != nil {
+		return nil, err
 	}
-	w := pageWriter{b: make([]byte, 0, size), snapshot: page.Snapshot, previousValues: previousValues}
-	w.b = append(append(w.b, encoded[:len(encoded)-1]...), `,"changes":[`...)
-	for _, records := range page.Records {
-		if err := changefeed.Each(records, w.record); err != nil {
-			return nil, err
-		}
+	if !findRoom(size) {
+		return nil, ErrBusy
 	}
-	return append(w.b, "]}"...), nil
+	encoded = append(make([]byte, 0, size), encoded...)
+	err = w.each(page, func(changes []byte) { encoded = append(encoded, changes...) })
+	return append(bytes.TrimSuffix(encoded, []byte(",")), end...), err
 }
 
 type pageWriter struct {
@@ -42,17 +45,30 @@ type pageWriter struct {
 	source                   []byte // what the changes of one record have in common
 }
 
-func (w *pageWriter) record(r *changefeed.Record, _ []byte) bool {
+// each lends take the changes of each record, with a comma after every one.
+func (w *pageWriter) each(page *changefeed.Page, take func(changes []byte)) error {
+	for _, records := range page.Records {
+		err := changefeed.Each(records, func(r *changefeed.Record, _ []byte) bool {
+			take(w.record(r))
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *pageWriter) record(r *changefeed.Record) []byte {
 	if !w.snapshot {
 		w.source = appendSource(w.source[:0], r)
 	}
+	w.b = w.b[:0]
 	for i := range r.Changes {
-		if w.b[len(w.b)-1] != '[' {
-			w.b = append(w.b, ',')
-		}
 		w.change(&r.Changes[i])
+		w.b = append(w.b, ',')
 	}
-	return true
+	return w.b
 }
 
 // No key or procedure's name needs an escape.

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// pagesRoom bounds the bytes of the pages that are being made at once.
-	pagesRoom = 4 * changefeed.MaxPageBytes
 	// A keeper gets patience to answer. If it does not, it is left alone for silence.
 	patience = 2 * time.Second
 	silence  = 3 * time.Second
@@ -41,17 +39,24 @@ type Request struct {
 	Wait        time.Duration
 	Bytes       int
 	FromLeaders bool
+	// Token names whose share of the room it takes. Once Wanted has ended, it waits neither for that nor for a change.
+	Token  string
+	Wanted context.Context
+
+	place *place
 }
 
 // Page makes a page. The context must have a deadline. Any error but changefeed.ErrExpired may pass.
-func (s *Service) Page(ctx context.Context, r Request) (*changefeed.Page, error) {
+// The page takes up room until release, which must be called after an error too.
+func (s *Service) Page(ctx context.Context, r Request) (_ *changefeed.Page, release func(), _ error) {
+	r.place = s.room.enter(r.Token)
 	asked := s.Now()
 	r.Bytes = cmp.Or(r.Bytes, cmp.Or(r.Cursor, &changefeed.Cursor{}).Pace.PageBytes(asked))
 	page, err := s.page(ctx, r)
 	if err == nil {
 		page.NotePace(asked, s.Now(), r.Bytes)
 	}
-	return page, err
+	return page, r.place.leave, err
 }
 
 func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error) {
@@ -59,7 +64,8 @@ func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error)
 	case r.Cursor == nil && r.Snapshot:
 		return s.announceCut(ctx, r.Feed, r.Filter)
 	case r.Cursor == nil:
-		return s.make(ctx, s.reader(&r).Seek(r.Filter, r.Since))
+		r.Bytes = glanceBytes // it gets no records
+		return s.makeInTurn(ctx, &r, s.reader(&r).Seek(r.Filter, r.Since))
 	case r.Cursor.InSnapshot():
 		return s.snapshotPage(ctx, &r)
 	case r.Cursor.Snapshot != nil: // the consumer has kept the snapshot's last page
@@ -67,12 +73,38 @@ func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error)
 	}
 	for until := time.Now().Add(r.Wait); ; {
 		began := time.Now()
-		page, err := s.make(ctx, s.reader(&r).Read(r.Cursor))
-		if err != nil || len(page.Records) > 0 || page.More || time.Until(until) < pollEvery || !sleep(ctx, pollEvery-time.Since(began)) {
+		page, err := s.poll(ctx, &r)
+		if err != nil || len(page.Records) > 0 || page.More {
 			return page, err
+		}
+		r.place.empty()
+		if time.Until(until) < pollEvery || r.Wanted.Err() != nil || !sleep(r.Wanted, pollEvery-time.Since(began)) {
+			return page, nil
 		}
 		r.Cursor = page.Cursor
 	}
+}
+
+// poll reads what follows a cursor. Most polls find little or nothing, so none queues for a whole page's room before a glance has shown a need for it.
+func (s *Service) poll(ctx context.Context, r *Request) (*changefeed.Page, error) {
+	if r.place.takeSpare(r.Bytes) {
+		return s.make(ctx, s.reader(r).Read(r.Cursor)), nil
+	}
+	if glance := s.reader(r); glance.Bytes > glanceBytes {
+		glance.Bytes = glanceBytes
+		if page, err := s.makeInTurn(ctx, r, glance.Read(r.Cursor)); err != nil || !page.More {
+			return page, err
+		}
+		r.place.empty()
+	}
+	return s.makeInTurn(ctx, r, s.reader(r).Read(r.Cursor))
+}
+
+func (s *Service) makeInTurn(ctx context.Context, r *Request, read *changefeed.Read) (*changefeed.Page, error) {
+	if !r.place.take(r.Wanted, read.Bytes) {
+		return nil, ErrBusy
+	}
+	return s.make(ctx, read), nil
 }
 
 func (s *Service) reader(r *Request) changefeed.Reader {
@@ -86,15 +118,11 @@ func (s *Service) reader(r *Request) changefeed.Reader {
 }
 
 // make carries out a read. If time runs out, the shelves that are left count as unreached.
-func (s *Service) make(ctx context.Context, read *changefeed.Read) (*changefeed.Page, error) {
-	if s.room.Acquire(ctx, int64(read.Bytes)) != nil {
-		return nil, ErrBusy
-	}
-	defer s.room.Release(int64(read.Bytes))
+func (s *Service) make(ctx context.Context, read *changefeed.Read) *changefeed.Page {
 	for asks := read.Next(); len(asks) > 0 && ctx.Err() == nil; asks = read.Next() {
 		s.askAll(ctx, read, asks)
 	}
-	return read.Page(), nil
+	return read.Page()
 }
 
 func (s *Service) askAll(ctx context.Context, read *changefeed.Read, asks []changefeed.Ask) {
@@ -161,7 +189,7 @@ func left(ctx context.Context) time.Duration {
 
 func (s *Service) snapshotPage(ctx context.Context, r *Request) (*changefeed.Page, error) {
 	reader, was := s.reader(r), r.Cursor.Snapshot
-	page, err := s.make(ctx, reader.Read(r.Cursor))
+	page, err := s.makeInTurn(ctx, r, reader.Read(r.Cursor))
 	switch {
 	case err != nil:
 		return nil, err

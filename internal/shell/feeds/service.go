@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -55,7 +54,7 @@ type Service struct {
 
 	folder folder
 	keeper *changefeed.Keeper
-	room   *semaphore.Weighted // for the pages that are being made
+	room   *room
 	// silent has, for each proxy that has failed to answer, until when it is not asked.
 	silent sync.Map
 	// repairing has the proxies to which an offer or a gift is under way.
@@ -71,7 +70,7 @@ func Open(dir string, config Config) (*Service, error) {
 		return nil, err
 	}
 	return &Service{
-		Config: config, Store: store, folder: folder(dir), room: semaphore.NewWeighted(pagesRoom),
+		Config: config, Store: store, folder: folder(dir), room: newRoom(),
 		keeper: changefeed.NewKeeper(config.Self, store, config.Proxy.Part),
 	}, nil
 }

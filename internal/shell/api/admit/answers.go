@@ -23,10 +23,16 @@ type Answers struct{ room }
 
 func NewAnswers(bytes int) *Answers { return &Answers{newRoom(bytes, AnswerGrace)} }
 
-// Admit takes room for an answer, until Release.
+// Admit takes room for an answer, until Release. It may come both before the answer is made and afterwards.
 func (a *Answers) Admit(c *Connection, to Audience, bytes int, now time.Time) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if c.answer != nil {
+		if c.answer.size >= bytes {
+			return true
+		}
+		a.release(c.answer)
+	}
 	for !a.fits(to.name, bytes, to.margin) {
 		fullForAll := len(a.held) > 0 && !a.fits(to.name, bytes, 0)
 		if a.held[to.name] == 0 && !fullForAll {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -14,8 +15,6 @@ import (
 type Connection struct {
 	Socket  Socket
 	Address netip.Prefix
-	// Running is set while the core has the connection's operation.
-	Running atomic.Bool
 	// Dismissed is set if its latest token has been revoked. It then ends once it has no request under way.
 	Dismissed atomic.Bool
 
@@ -26,10 +25,11 @@ type Connection struct {
 }
 
 // The states of a connection. Only a waiting one may be closed without cutting off a
-// request, and whoever changes it from waiting decides which happens.
+// request, and a running one is never closed for another. Whoever changes the state first decides which happens.
 const (
 	waiting int32 = iota
 	serving
+	running // the core has its operation
 	condemned
 )
 
@@ -48,20 +48,62 @@ func (c *Connection) BeginRequest() bool {
 // EndRequest lets the connection be closed for another.
 func (c *Connection) EndRequest() { c.state.CompareAndSwap(serving, waiting) }
 
-func (c *Connection) HasRequest() bool { return c.state.Load() == serving }
+func (c *Connection) HasRequest() bool {
+	state := c.state.Load()
+	return state == serving || state == running
+}
+
+func (c *Connection) isRunning() bool { return c.state.Load() == running }
+
+func (c *Connection) condemnUnlessRunning() bool { return c.become(condemned, running) }
+
+// Commit keeps the connection from being closed for another, until its request is answered.
+// It reports false if that is too late. Its operation must then not begin, since nobody could be told the outcome.
+func (c *Connection) Commit() bool { return c.become(running, condemned) }
+
+func (c *Connection) become(next, unless int32) bool {
+	for {
+		state := c.state.Load()
+		if state == unless || c.state.CompareAndSwap(state, next) {
+			return state != unless
+		}
+	}
+}
 
 func (c *Connection) condemnIfIdle() bool { return c.state.CompareAndSwap(waiting, condemned) }
 
 // BeginOperation notes that a request is about to wait for the core.
 func (c *Connection) BeginOperation() {
 	c.Socket.EarnCredit()
-	c.Running.Store(true)
+	c.Commit()
 }
 
 // Answered notes that a request has its answer, which may have yet to be sent.
 func (c *Connection) Answered() {
 	c.Socket.Deadline = time.Time{}
-	c.Running.Store(false)
+	c.state.CompareAndSwap(running, serving)
+}
+
+// lookEvery is how often a long wait looks whether its client has hung up.
+const lookEvery = 250 * time.Millisecond
+
+// WhileWanted is the context for a wait that a request can do without. It ends once the connection is closed, or its client has
+// hung up. The request must still be answered, since a client may close only its own half.
+func (c *Connection) WhileWanted(timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	go func() {
+		defer cancel()
+		for wanted := true; wanted; wanted = !hasHungUp(c.Socket.Conn) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-c.Socket.closed:
+				return
+			case <-time.After(lookEvery):
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // HasShown reports whether the connection counts for a token already.

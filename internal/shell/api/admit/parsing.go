@@ -31,7 +31,7 @@ func (p *Parsing) Begin(a *Account, body []byte) (end func(), begun bool) {
 		return func() {}, a.caller.Group != anyUser || a.payForValues(body) == nil
 	}
 	throttle, who := a.throttle, a.caller
-	release, taken := p.slots.Take(who.Name, 1, a.Deadline)
+	release, taken := p.slots.Take(who.Name, 1, a.Deadline, a.closed)
 	began := time.Now()
 	return func() {
 		owed := min(time.Since(began), longestParse) - time.Duration(len(body))*byteInCost

@@ -98,3 +98,6 @@ func (b *Handshakes) Favours(address netip.Prefix) bool {
 	defer b.mu.Unlock()
 	return b.members.Has(address)
 }
+
+// Lent counts the buffers that are in use.
+func (b *Buffers) Lent() int { return len(b.lent) }

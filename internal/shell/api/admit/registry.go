@@ -72,7 +72,7 @@ func (r *Registry) Admit(c *Connection) bool {
 	}
 	if r.size() >= r.Limit {
 		victim := r.victim()
-		if victim == nil {
+		if victim == nil || !victim.condemnUnlessRunning() {
 			r.TurnedAway.Add(1)
 			return false
 		}
@@ -92,7 +92,7 @@ func (r *Registry) victim() *Connection {
 
 // victimIn chooses from a ledger, whose connections of some class are waiting.
 func (r *Registry) victimIn(l *Ledger[*Connection], waiting Class) *Connection {
-	c := l.First(&l.All, func(c *Connection) bool { return !c.Running.Load() })
+	c := l.First(&l.All, func(c *Connection) bool { return !c.isRunning() })
 	if oldest := r.queues[waiting].Front(); oldest != nil && c != nil && c.place.share.amount <= ordinaryShare {
 		return oldest.Value.(*Connection)
 	}

@@ -10,13 +10,14 @@ type Slots struct {
 	byToken sync.Map // of chan struct{}
 }
 
-// Take waits for one of a token's few slots. It reports false if the deadline, unless that is zero, comes first.
-func (s *Slots) Take(token string, few int, deadline time.Time) (release func(), taken bool) {
+// Take waits for one of a token's few slots. It reports false if the deadline, unless that is zero, comes first, or unwanted is closed.
+func (s *Slots) Take(token string, few int, deadline time.Time, unwanted <-chan struct{}) (release func(), taken bool) {
 	found, _ := s.byToken.LoadOrStore(token, make(chan struct{}, few))
 	select {
 	case found.(chan struct{}) <- struct{}{}:
 		return func() { <-found.(chan struct{}) }, true
 	case <-after(deadline):
-		return nil, false
+	case <-unwanted:
 	}
+	return nil, false
 }

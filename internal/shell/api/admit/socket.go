@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ type Socket struct {
 	// Swallowed counts the bytes that were read since TLS last gave any out, or ended its handshake.
 	Swallowed int
 	Secured   bool // TLS reads it
+	// Patience, unless it is zero, replaces the deadline for writes: the client gets that long for each longestRead bytes.
+	Patience time.Duration
 	// Outbox is set for a stream, whose writes never wait.
 	Outbox *rawio.Outbox
 }
@@ -85,7 +88,27 @@ func (s *Socket) Write(p []byte) (int, error) {
 		defer s.chargeForWrite(time.Now())
 	}
 	s.Rest()
-	return s.Conn.Write(p)
+	if s.Patience == 0 {
+		return s.Conn.Write(p)
+	}
+	return s.writeSteadily(p)
+}
+
+func (s *Socket) writeSteadily(p []byte) (done int, err error) {
+	write := func(end int, patience time.Duration) {
+		var n int
+		_ = s.SetWriteDeadline(time.Now().Add(patience))
+		n, err = s.Conn.Write(p[done:end])
+		done += n
+	}
+	for done < len(p) && err == nil {
+		end := min(done+longestRead, len(p))
+		write(end, s.Patience)
+		if errors.Is(err, os.ErrDeadlineExceeded) { // Linux wakes a writer only once a third of its buffer is free, which may be a megabyte
+			write(end, Leeway)
+		}
+	}
+	return done, err
 }
 
 // longestWrite is the most that one write is taken to have worked. One that lasts longer has waited for its reader.

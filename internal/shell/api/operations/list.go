@@ -17,7 +17,9 @@ func (s *Runner) List(x *Request, query node.Query) (node.Page, *problem.Problem
 		return node.Page{}, problem.Forbidden.Because("the token may list only within %q", x.Token.Prefixes)
 	}
 	began := time.Now()
-	release, taken := s.listings.Take(x.Token.Name, PagesAtOnce, began.Add(x.Timeout/2))
+	wanted, cancel := x.Connection.WhileWanted(x.Timeout)
+	defer cancel()
+	release, taken := s.listings.Take(x.Token.Name, PagesAtOnce, began.Add(x.Timeout/2), wanted.Done())
 	if !taken {
 		return node.Page{}, problem.Overloaded.Because("a token gets %d pages at a time from a proxy, and too many are waiting", PagesAtOnce)
 	}

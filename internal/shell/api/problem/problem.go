@@ -30,6 +30,9 @@ type Problem struct {
 	Unreached []object.ShelfID `json:"unreached_shelves,omitempty"`
 	client.CallContext
 
+	// Cause is the detail as it was first given. Only this tells problems apart, since advice may be added to Detail.
+	Cause string `json:"-"`
+
 	RetryAfter time.Duration `json:"-"` // 0 if nobody knows
 	AtOnce     bool          `json:"-"` // there is nothing to wait for
 	// Circumstantial is set if a request that is called invalid may be valid at another time or proxy.
@@ -71,9 +74,10 @@ var (
 )
 
 func (k Kind) Because(format string, args ...any) *Problem {
+	cause := fmt.Sprintf(format, args...)
 	return &Problem{
 		Title: http.StatusText(k.Status), Status: k.Status, Code: k.Code, Outcome: k.Outcome,
-		Detail: fmt.Sprintf(format, args...),
+		Detail: cause, Cause: cause,
 	}
 }
 
