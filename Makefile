@@ -250,7 +250,7 @@ rotation:
 	FLETCH_ROTATION=1 go test -C test -count 1 ./e2e -run 'Rotation|StolenAndLostKey'
 
 # The commit of the last release. Any commit's source and program are unpacked and built from the history, in a folder that searches skip.
-LAST_RELEASE ?= 1261a67a
+LAST_RELEASE ?= 4fe11fcb
 OLD := bin/.old/$(LAST_RELEASE)
 .PHONY: old-clients keep next-release next-upgrade next-slips
 

@@ -46,6 +46,15 @@ func TestTheDraftChangesWithEveryChangeOfFormat(t *testing.T) {
 	}
 }
 
+func TestTheSecondReleaseStaysAsItWas(t *testing.T) {
+	if digest := digestOf(t, 2); digest != format.SecondRelease || format.SecondRelease != "c6d4cf0a3fdd8817" {
+		t.Errorf("the golden files of version 2 now have the digest %s, and its name is %s", digest, format.SecondRelease)
+	}
+	if format.Released < 2 || format.DraftAt(format.At(2)) != format.SecondRelease {
+		t.Error("this build and the second release would refuse each other's data folders")
+	}
+}
+
 func TestTheFirstReleaseStaysAsItWas(t *testing.T) {
 	if digest := digestOf(t, 1); digest != "3134e734e99c3d7b" {
 		t.Errorf("the golden files of version 1 have been edited, and now have the digest %s", digest)

@@ -30,13 +30,15 @@ import (
 // Replicas of different builds apply the same log. So every build must make the same
 // states of the logs that earlier builds have recorded, byte for byte.
 func TestGoldenLogsGiveTheSameStates(t *testing.T) {
+	var version format.Version // the folders are read in the order of their versions
 	golden.Kept(t, "logs", func(dir string) { recordLogs(t, dir) }, func(dir string) error {
+		version++
 		files, err := os.ReadDir(dir)
 		if err != nil {
 			return err
 		}
 		for field := range reflect.TypeFor[shelf.Change]().Fields() {
-			if _, err := os.Stat(logOf(dir, field.Name)); err != nil && format.Since(field) == 0 {
+			if _, err := os.Stat(logOf(dir, field.Name)); err != nil && max(format.Since(field), 1) == version {
 				return fmt.Errorf("no log has a %s", field.Name)
 			}
 		}
@@ -111,6 +113,9 @@ func (r *logRecorder) offer(kind string, log recordedLog, count int) {
 func (r *logRecorder) run(plan Plan) {
 	logs, counts := map[object.ShelfID]recordedLog{}, map[string]int{}
 	plan.Upgrade, plan.Restores = false, false
+	if plan.Seed%2 == 0 {
+		plan.AddFeeds()
+	}
 	plan.Load.Padding = min(plan.Load.Padding, 200)
 	plan.OnCommit = func(id object.ShelfID, entry shelf.Entry) {
 		if logs[id].bytes >= longestLog {

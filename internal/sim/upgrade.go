@@ -90,10 +90,13 @@ type Upgrade struct {
 	Refusals int
 }
 
+// earlierVersions is the number of versions from which an upgrade may start. The seeds take them in turn.
+const earlierVersions = uint64(format.Newest - format.Oldest)
+
 func newUpgrade(n *nemesis) *upgrade {
 	u := &upgrade{
 		nemesis: n, draws: newRng(n.plan.Seed, upgradeStream),
-		old: format.Range{Oldest: format.Oldest, Newest: format.Oldest},
+		old: format.Range{Oldest: format.Oldest, Newest: format.Oldest + format.Version(uint64(n.plan.Seed)%earlierVersions)},
 		new: format.Range{Oldest: format.Oldest, Newest: max(format.Newest, format.Oldest+1)},
 	}
 	if n.plan.Upgrade {

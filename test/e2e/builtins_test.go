@@ -21,7 +21,13 @@ func builtinsOf(t *testing.T, v format.Version) []string {
 // Otherwise a call would work or fail by the release of the proxy that holds its objects.
 func TestABuiltinCannotBeUsedBeforeItsClusterVersion(t *testing.T) {
 	t.Parallel()
-	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, ClusterVersion: format.Released})
+	for v := format.Oldest; v <= format.Released; v++ {
+		t.Run(fmt.Sprint(v), func(t *testing.T) { expectOnlyTheBuiltinsOf(t, v) })
+	}
+}
+
+func expectOnlyTheBuiltinsOf(t *testing.T, v format.Version) {
+	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true, ClusterVersion: v})
 	api := c.at("osaka-1")
 	use := func(expressions ...string) error {
 		source := fmt.Sprintf("def use(objects, args, ctx):\n    return len([%s])\n", strings.Join(expressions, ", "))
@@ -31,11 +37,11 @@ func TestABuiltinCannotBeUsedBeforeItsClusterVersion(t *testing.T) {
 		}
 		return err
 	}
-	released := builtinsOf(t, format.Released)
+	released := builtinsOf(t, v)
 	check(t, use(released...))
 	for _, builtin := range builtinsOf(t, format.Newest) {
 		if !slices.Contains(released, builtin) && use(builtin) == nil {
-			t.Errorf("%s works at cluster version %d, whose release lacks it", builtin, format.Released)
+			t.Errorf("%s works at cluster version %d, whose release lacks it", builtin, v)
 		}
 	}
 }

@@ -18,6 +18,10 @@ func Draft() string {
 	return goldenDigest
 }
 
+// SecondRelease is the name under which version 2 was released. That program takes its version for a draft, so it
+// refuses any later peer, newcomer or data folder of version 2 that does not give this name.
+const SecondRelease = "c6d4cf0a3fdd8817"
+
 // ErrDraft says that two builds give one version different formats.
 var ErrDraft = errors.New("the builds have different drafts of a cluster version that is not released")
 
@@ -30,11 +34,14 @@ func CheckPeer(newest Version, draft string) error {
 	return nil
 }
 
-// DraftAt is the draft that marks what this build stores in a cluster. It is empty while the
-// cluster is at a released version, so that the way back stays open.
+// DraftAt is the draft that marks what this build stores in a cluster. At a released version
+// it is what that release wrote, so that the way back stays open.
 func DraftAt(c Cluster) string {
-	if c.Required <= Released {
-		return ""
+	switch {
+	case c.Required > Released:
+		return Draft()
+	case c.Required == 2:
+		return SecondRelease
 	}
-	return Draft()
+	return ""
 }

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "c6d4cf0a3fdd8817"
+const goldenDigest = "cc7a04f536ec99fe"

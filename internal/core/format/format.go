@@ -28,9 +28,9 @@ const (
 	// Oldest is the lowest version that this build can keep to. It reads the data of all earlier ones.
 	Oldest Version = 1
 	// Newest is the highest that it can read. A new cluster starts there.
-	Newest Version = 2
+	Newest Version = 3
 	// Released is the highest that has been in a release. Formats up to it never change again.
-	Released Version = 1
+	Released Version = 2
 )
 
 // Layout tells releases from the builds before the first one. It is in the handshake and the data

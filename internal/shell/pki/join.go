@@ -36,8 +36,9 @@ type joinRequest struct {
 	Formats                 format.Range
 	Token                   string
 	Name, Region, Addr, URL string
-	Draft                   string         `json:",omitempty" since:"2"`
+	Draft                   string         `json:",omitempty" since:"2"` // always format.SecondRelease
 	Outlived                object.ProxyID `json:",omitempty" since:"2"`
+	NewestDraft             string         `json:",omitempty" since:"3"` // format.Draft
 }
 
 type joinResponse struct {
@@ -56,7 +57,10 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 	if err != nil {
 		return nil, err
 	}
-	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{format.ThisBuild(), token, who.Name, who.Region, who.Addr, who.URL, format.Draft(), who.Outlived})
+	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{
+		Formats: format.ThisBuild(), Draft: format.SecondRelease, NewestDraft: format.Draft(),
+		Token: token, Name: who.Name, Region: who.Region, Addr: who.Addr, URL: who.URL, Outlived: who.Outlived,
+	})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("joining through %s: %w", addr, err)
@@ -174,7 +178,7 @@ func (p *joinRequest) check(a *atlas.Atlas, now object.Millis) error {
 	if _, _, err := net.SplitHostPort(p.Addr); err != nil {
 		return fmt.Errorf("the joining proxy's peer address: %w", err)
 	}
-	return cmp.Or(p.Formats.Check(a.Format), format.CheckPeer(p.Formats.Newest, p.Draft))
+	return cmp.Or(p.Formats.Check(a.Format), format.CheckPeer(p.Formats.Newest, p.NewestDraft))
 }
 
 func respond(conn net.Conn, r joinResponse) error {

@@ -15,10 +15,11 @@ const draftProtocol = PeerProtocol + "+"
 
 // peerPortProtocols lists what a proxy offers and accepts, the best first.
 func peerPortProtocols() []string {
+	released := []string{draftProtocol + format.SecondRelease, PeerProtocol, JoinProtocol}
 	if format.Draft() == "" {
-		return []string{PeerProtocol, JoinProtocol}
+		return released
 	}
-	return []string{draftProtocol + format.Draft(), PeerProtocol, JoinProtocol}
+	return append([]string{draftProtocol + format.Draft()}, released...)
 }
 
 // SharedDraft is the format.Draft that both ends of a connection have, or is empty.
