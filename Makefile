@@ -249,23 +249,25 @@ coverage:
 rotation:
 	FLETCH_ROTATION=1 go test -C test -count 1 ./e2e -run 'Rotation|StolenAndLostKey'
 
-# The commit of the last release. Any commit's source and program are unpacked and built from the history, in a folder that searches skip.
-LAST_RELEASE ?= 4fe11fcb
-OLD := bin/.old/$(LAST_RELEASE)
-.PHONY: old-clients keep next-release next-upgrade next-slips
+# The commits of the releases, oldest first. Any commit's source and program are unpacked and built from the history, in a folder that searches skip.
+RELEASES ?= 1261a67a 4fe11fcb
+OLD = bin/.old/$*
+.PHONY: old-clients keep next-release next-upgrade next-slips $(RELEASES:%=upgrade-%) $(RELEASES:%=old-clients-%)
 
 bin/.old/%/fletch:
 	rm -rf $(@D) && mkdir -p $(@D)
 	git archive $* go.mod go.sum client clients cmd examples internal library | tar -x -C $(@D)
 	go build -C $(@D) -buildvcs=false -ldflags '-X main.stamp=$*' -o fletch ./cmd/fletch
 
-# Upgrades a loaded cluster from the last release, and back. Then that release's command line works new proxies.
-upgrade: $(OLD)/fletch
+# Upgrades a loaded cluster from each release, and back. Then that release's command line works new proxies.
+upgrade: $(RELEASES:%=upgrade-%)
+$(RELEASES:%=upgrade-%): upgrade-%: bin/.old/%/fletch
 	go test -C test -count 1 -timeout 15m -v ./e2e -run '^TestUpgradeUnderLoad|^TestTheLastRelease' -release $(abspath $<)
 
-# The last release's clients pass their own tests against this tree's proxies. The Go tests build the module above them, so they are pointed here.
-old-clients: build $(OLD)/fletch
-	git show $(LAST_RELEASE):client/cluster_test.go | sed 's|"-C", "\.\."|"-C", "$(CURDIR)"|' >$(OLD)/client/cluster_test.go
+# Each release's clients pass their own tests against this tree's proxies. The Go tests build the module above them, so they are pointed here.
+old-clients: $(RELEASES:%=old-clients-%)
+$(RELEASES:%=old-clients-%): old-clients-%: build bin/.old/%/fletch
+	git show $*:client/cluster_test.go | sed 's|"-C", "\.\."|"-C", "$(CURDIR)"|' >$(OLD)/client/cluster_test.go
 	grep -qF '$(CURDIR)' $(OLD)/client/cluster_test.go
 	go test -C $(OLD)/client -count 1 -run '^Example' .
 	cd $(OLD)/clients/typescript && { npm ls >/dev/null 2>&1 || npm ci; } && npm run build && \
@@ -273,7 +275,7 @@ old-clients: build $(OLD)/fletch
 	cd $(OLD)/clients/python && FLETCH_BINARY=$(CURDIR)/bin/fletch python3 -B -m unittest tests.test_cluster
 
 # Keeps data folders and a backup that the last release writes, for test/e2e/kept_test.go. PORT is the first of 20 that no kept data has.
-keep: $(OLD)/fletch
+keep: bin/.old/$(lastword $(RELEASES))/fletch
 	go test -C test -count 1 ./e2e -run '^TestKeepTheData' -keep $(abspath $<) -keep-port $(PORT) $(KEEP_FLAGS)
 
 # Makes up the release after this one by the recipe in CONTRIBUTING.md, upgrades to it, and checks that slips in that recipe are noticed.
@@ -299,7 +301,7 @@ bugs:
 
 # What CI fetches and builds before its tests begin, so that none of them waits for the network, or for another that builds the same file.
 .PHONY: prerequisites
-prerequisites: bin/etcd bin/golangci-lint $(PROMTOOL) $(PROMETHEUS) $(OLD)/fletch
+prerequisites: bin/etcd bin/golangci-lint $(PROMTOOL) $(PROMETHEUS) $(RELEASES:%=bin/.old/%/fletch)
 	@set -e; for module in $(dir $(call sources,*go.mod)); do (cd $$module && go list -test -deps ./... >/dev/null); done
 
 clean:

@@ -72,6 +72,10 @@ func TestKeepTheDataOfAnEarlierBuild(t *testing.T) {
 	k.outgrowLogs()
 	k.writeWithReceipts()
 	k.order()
+	page := wholeKeptFeed(t, k.api)
+	if k.Changes = page.Changes; len(page.Changes) == 0 || len(page.Gaps) > 0 {
+		t.Fatalf("the feed has %d changes, and the gaps %v", len(page.Changes), page.Gaps)
+	}
 	for o, err := range k.api.Objects(within(t), "") {
 		check(t, err)
 		k.Objects = append(k.Objects, o)
@@ -115,6 +119,9 @@ func (k *keeper) setUp() {
 	endpoint, err := k.api.PutEndpoint(ctx, client.Endpoint{Name: "warehouse", URL: "http://" + k.warehouseAddr()})
 	check(t, err)
 	k.Secret = endpoint.Secret
+
+	_, err = k.api.PutFeed(ctx, client.Feed{Name: keptFeed, Prefix: "seat/", KeepSeconds: int64(longestKeep / time.Second)})
+	check(t, err)
 }
 
 // writeObjects leaves objects away from home, changed in part, and deleted.

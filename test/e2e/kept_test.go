@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,6 +38,9 @@ const (
 	keptOrigin = "https://shop.example"
 	usersCart  = "cart/kept::ann"
 	century    = 100 * 365 * 24 * time.Hour
+
+	keptFeed    = "seats"
+	longestKeep = 366 * 24 * time.Hour
 )
 
 // kept is what an earlier build was told and answered.
@@ -46,6 +51,7 @@ type kept struct {
 	Secret                string // the warehouse's
 	Objects               []client.Object
 	Receipts              []exchange
+	Changes               []client.FeedChange // of keptFeed, if the build had feeds
 }
 
 // exchange is a write and its answer.
@@ -115,7 +121,16 @@ func (h *heir) unpack(t *testing.T) (dir string) {
 
 func TestTheFirstReleasesFoldersStillServe(t *testing.T) {
 	t.Parallel()
-	h := newHeir(t, "1261a67a")
+	expectFoldersToServe(t, "1261a67a")
+}
+
+func TestTheSecondReleasesFoldersStillServe(t *testing.T) {
+	t.Parallel()
+	expectFoldersToServe(t, "4fe11fcb")
+}
+
+func expectFoldersToServe(t *testing.T, commit string) {
+	h := newHeir(t, commit)
 	options := h.shape()
 	options.Dir = h.unpack(t)
 	h.start(t, options)
@@ -123,6 +138,7 @@ func TestTheFirstReleasesFoldersStillServe(t *testing.T) {
 	h.expectAccess()
 	h.expectReceipts()
 	h.expectObjects(true)
+	h.expectChanges()
 	earlier, err := h.api.Module(within(t), "kept", 1)
 	if err != nil || !strings.HasSuffix(earlier.Source, "pass\n") {
 		t.Errorf("the module's first version is %q (%v)", earlier.Source, err)
@@ -142,12 +158,13 @@ func TestTheFirstReleasesFoldersStillServe(t *testing.T) {
 	h.expectAccess()
 	h.expectReceipts()
 	h.expectObjects(true)
+	h.expectChanges()
 	h.expectNewWrites()
 }
 
 func TestEarlierBuildsBackupsStillRestore(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"52a7f88", "1261a67a"} {
+	for _, commit := range []string{"52a7f88", "1261a67a", "4fe11fcb"} {
 		h := newHeir(t, commit)
 		h.start(t, dev.Options{Regions: 3, Proxies: 2, NoDelays: true})
 		h.admin().types("restore "+filepath.Join(h.dir, "backup"), 0, "restored")
@@ -187,6 +204,36 @@ func (h *heir) expectObjects(withVersions bool) {
 		h.t.Errorf("these are gone: %v", slices.Sorted(maps.Keys(want)))
 	}
 	expect(h.t, h.api, "followed", strconv.Itoa(keptOrders))
+}
+
+// wholeKeptFeed joins all pages, and sorts the changes by key and version.
+func wholeKeptFeed(t *testing.T, api *client.Client) (whole client.FeedPage) {
+	read := client.FeedRead{FeedStart: client.FeedStart{From: client.FromOldest}, PreviousValues: true, FromLeaders: true}
+	for page, err := range api.FollowFeed(within(t), keptFeed, read) {
+		if len(page.Gaps) == 0 {
+			check(t, err)
+		}
+		whole.Changes, whole.Gaps = append(whole.Changes, page.Changes...), append(whole.Gaps, page.Gaps...)
+		if page.CaughtUp {
+			break
+		}
+	}
+	slices.SortFunc(whole.Changes, func(a, b client.FeedChange) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Version, b.Version))
+	})
+	return whole
+}
+
+// expectChanges wants the feed whole. No feed keeps changes for good, so once they are too old it wants a gap in their place.
+func (h *heir) expectChanges() {
+	if h.Changes == nil {
+		return
+	}
+	got := wholeKeptFeed(h.t, h.api)
+	aged := time.Since(h.Changes[0].At) > longestKeep-time.Minute && len(got.Gaps) > 0
+	if whole := reflect.DeepEqual(got.Changes, h.Changes) && len(got.Gaps) == 0; !whole && !aged {
+		h.t.Errorf("the feed had %d changes, and now has the gaps %v and these %d: %+v", len(h.Changes), got.Gaps, len(got.Changes), got.Changes)
+	}
 }
 
 // expectNewWrites changes every object, so none is stuck in a parcel.
@@ -285,7 +332,13 @@ func (h *heir) ask(token, method, path, body string, headers ...string) (got ans
 
 // The control: what the tests above are to cover is really in the folders.
 func TestTheKeptFoldersHaveSnapshotFilesAndParcels(t *testing.T) {
-	dir := filepath.Join(newHeir(t, "1261a67a").unpack(t), "osaka-1", "store")
+	for _, commit := range []string{"1261a67a", "4fe11fcb"} {
+		t.Run(commit, func(t *testing.T) { expectSnapshotFilesAndParcels(t, commit) })
+	}
+}
+
+func expectSnapshotFilesAndParcels(t *testing.T, commit string) {
+	dir := filepath.Join(newHeir(t, commit).unpack(t), "osaka-1", "store")
 	files, _ := filepath.Glob(filepath.Join(dir, "snapshots", "*"))
 	store, contents, err := raftlog.Open(raftlog.Config{Dir: dir})
 	check(t, err)
