@@ -105,7 +105,7 @@ func TestARevocationThatWasAnsweredSparesALaterTokenOfTheSameName(t *testing.T) 
 func TestAnAttemptAtADeployThatComesLateChangesNothing(t *testing.T) {
 	const good, bad = "def price(objects, args):\n    return 12000\n", "def price(objects, args):\n    return 0\n"
 	c := startSmall(t, 3, 1)
-	for name, commands := range map[string]int{"at once": 0, "after more commands than the atlas remembers": 300} {
+	for name, commands := range map[string]int{"at once": 0, "after more commands than the atlas remembers": 1100} {
 		t.Run(name, func(t *testing.T) {
 			held := make(chan *http.Request, 1)
 			balancer := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

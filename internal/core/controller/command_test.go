@@ -47,7 +47,7 @@ func (f *fixture) order(date, wall object.Millis) *command {
 func TestForgettingACommandShutsOutNobodyWithTheRightTime(t *testing.T) {
 	for name, test := range map[string]struct{ ahead, wall, past object.Millis }{
 		"far ahead":              {year, noon, noon},
-		"a little ahead":         {aheadBy / 2, noon, noon},
+		"a little ahead":         {30_000, noon, noon},
 		"the time may be later":  {year, noon + year, noon},
 		"Past is behind as well": {year, noon + year, noon - year},
 	} {

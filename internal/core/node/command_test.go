@@ -155,9 +155,9 @@ func TestAnotherAttemptAtACommandChangesNothing(t *testing.T) {
 		others             uint64
 	}{
 		"at once":                         {},
-		"once it is forgotten":            {others: 300},
-		"from a clock that is ahead":      {ahead: hour, others: 300},
-		"among many whose clock is ahead": {othersAhead: hour, others: 300},
+		"once it is forgotten":            {others: 1100},
+		"from a clock that is ahead":      {ahead: hour, others: 1100},
+		"among many whose clock is ahead": {othersAhead: hour, others: 1100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, sim.Options{Regions: 3})
