@@ -38,18 +38,45 @@ func (c *clockSync) wall() object.Millis { return c.early.At(c.env.Now) }
 // times seem slow, so it also goes by Past, which keeps time without them.
 func (c *clockSync) latest() object.Millis { return max(c.late.At(c.env.Now), c.env.Past()) }
 
-// tick takes the times of the groups that know theirs, and this proxy's own wall clock.
+// heardTimes is what a proxy's replicas know of the time.
+type heardTimes struct {
+	groups  []replica.Epoch // of those that know theirs
+	setBack bool            // the leader of one has just put it back
+	inTouch bool            // this proxy's pings are answered in time
+}
+
+func (r *replicaSet) heardTimes(now time.Duration, inTouch bool) heardTimes {
+	heard := heardTimes{inTouch: inTouch}
+	add := func(g *replica.Group) {
+		if epoch, known := g.Epoch(); known {
+			heard.groups = append(heard.groups, epoch)
+			heard.setBack = heard.setBack || g.SetBackSince(now-catchUpTime)
+		}
+	}
+	if r.atlas != nil {
+		add(r.atlas.group)
+	}
+	for _, s := range r.shelves {
+		add(s.group)
+	}
+	return heard
+}
+
+// tick follows the groups' times.
 //
 // Messages that were held up, as through a pause, tell an old time, by which expired tokens would be valid. So a time
-// that goes back, and behind that clock too, is believed only once it has outlasted such messages.
-func (c *clockSync) tick(groups []replica.Epoch, own object.Millis) {
-	if len(groups) == 0 {
+// that goes back is believed only if a leader has put it back, or once it has outlasted such messages while this proxy was
+// in touch. Its own wall clock has no say, since a slow one would agree with any old time.
+func (c *clockSync) tick(heard heardTimes) {
+	if len(heard.groups) == 0 || !heard.inTouch {
 		c.doubts = 0
+	}
+	if len(heard.groups) == 0 {
 		return
 	}
-	early, late := replica.Median(groups)
-	back := min(c.wall(), own) - early.At(c.env.Now)
-	if c.knownAt != 0 && back > smallStep && c.doubts < mostDoubts {
+	early, late := replica.Median(heard.groups)
+	back := c.wall() - early.At(c.env.Now)
+	if c.knownAt != 0 && back > smallStep && !heard.setBack && c.doubts < mostDoubts {
 		c.doubts++
 		return
 	}

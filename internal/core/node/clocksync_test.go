@@ -11,6 +11,8 @@ import (
 
 const noon, hour = object.Millis(1_800_000_000_000), object.Millis(3_600_000)
 
+func telling(groups ...replica.Epoch) heardTimes { return heardTimes{groups: groups, inTouch: true} }
+
 // hearing returns the clockSync of a proxy whose own clock is an hour slow, and whose groups have some times.
 func hearing(f *fixture, times ...object.Millis) *clockSync {
 	var epochs []replica.Epoch
@@ -18,7 +20,7 @@ func hearing(f *fixture, times ...object.Millis) *clockSync {
 		epochs = append(epochs, replica.EpochOf(wall, f.Now))
 	}
 	c := newClockSync(f.Env, noon-hour)
-	c.tick(epochs, noon-hour)
+	c.tick(telling(epochs...))
 	return c
 }
 
@@ -34,16 +36,19 @@ func TestATieLeavesBothTimesPossible(t *testing.T) {
 	}
 }
 
-func TestATimeThatGoesBackIsBelievedIfItLastsOrTheOwnClockAgrees(t *testing.T) {
-	for own, ticks := range map[object.Millis]int{noon - hour: 1, noon: mostDoubts + 1} {
+// The proxy's own clock is slow, and so agrees with the earlier time.
+func TestATimeThatGoesBackIsBelievedIfItLastsOrALeaderHasPutItBack(t *testing.T) {
+	for setBack, ticks := range map[bool]int{true: 1, false: mostDoubts + 1} {
 		f := newFixture()
 		f.Now += time.Minute
 		c := hearing(f, noon)
+		heard := telling(replica.EpochOf(noon-hour, f.Now))
+		heard.setBack = setBack
 		for range ticks {
 			if c.wall() != noon {
 				t.Fatal("the time has gone back too soon")
 			}
-			c.tick([]replica.Epoch{replica.EpochOf(noon-hour, f.Now)}, own)
+			c.tick(heard)
 		}
 		if c.wall() != noon-hour {
 			t.Errorf("the time has not gone back in %d ticks", ticks)
@@ -51,11 +56,22 @@ func TestATimeThatGoesBackIsBelievedIfItLastsOrTheOwnClockAgrees(t *testing.T) {
 	}
 }
 
+func TestLinksThatStaySlowDoNotPutTheTimeBack(t *testing.T) {
+	f := newFixture()
+	c := hearing(f, noon)
+	for range 3 * mostDoubts {
+		c.tick(heardTimes{groups: []replica.Epoch{replica.EpochOf(noon-10_000, f.Now)}})
+	}
+	if c.wall() != noon {
+		t.Errorf("the time has gone back by %d ms", noon-c.wall())
+	}
+}
+
 func TestAProxyThatHearsNoGroupCountsOn(t *testing.T) {
 	f := newFixture()
 	c := hearing(f, noon)
 	f.Now += time.Hour
-	c.tick(nil, noon)
+	c.tick(telling())
 	if c.wall() != noon+hour {
 		t.Errorf("the time is %d ms off", c.wall()-noon-hour)
 	}
@@ -72,14 +88,14 @@ func TestTheAtlasKeepsTimeWhenAllClocksAreHeardLate(t *testing.T) {
 func TestATimeThatGoesBackIsDoubtedForAWhile(t *testing.T) {
 	e := &env.Env{Now: time.Minute}
 	c := newClockSync(e, noon)
-	c.tick([]replica.Epoch{replica.EpochOf(noon, e.Now)}, noon)
-	heldUp := []replica.Epoch{replica.EpochOf(noon-10_000, e.Now)}
+	c.tick(telling(replica.EpochOf(noon, e.Now)))
+	heldUp := telling(replica.EpochOf(noon-10_000, e.Now))
 	for i := range mostDoubts {
-		if c.tick(heldUp, noon); c.wall() != noon {
+		if c.tick(heldUp); c.wall() != noon {
 			t.Fatalf("after %d ticks the time has gone back by %d ms", i+1, noon-c.wall())
 		}
 	}
-	if c.tick(heldUp, noon); c.wall() == noon {
+	if c.tick(heldUp); c.wall() == noon {
 		t.Error("the groups are never believed")
 	}
 }

@@ -53,3 +53,34 @@ func TestWallDoesNotGoByTwoSlowClocksOfABareQuorum(t *testing.T) {
 		})
 	}
 }
+
+// The fast clock lies between the time as last known and the leader's, and so agrees with both.
+func TestWallIsNotEarlyWithTwoFastClocksOfABareQuorum(t *testing.T) {
+	g := five(t)
+	g.node(2).wallError = 1900 * time.Millisecond
+	g.run(time.Second)
+	g.isolate(4, 5)
+	g.run(1300 * time.Millisecond)
+	leader := g.node(1)
+	leader.host.Skips.Note(leader.host.Wall, leader.host.Now)
+	leader.host.Skips.Note(leader.host.Wall+3000, leader.host.Now)
+	leader.wallError = 3 * time.Second
+	g.expectWall(0, 2*time.Second)
+}
+
+func TestAFollowerTellsATimeThatWasPutBackFromOneThatWentAhead(t *testing.T) {
+	g := five(t)
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		g.run(time.Second)
+		before := g.now
+		for _, n := range g.nodes {
+			n.wallError += step
+		}
+		g.run(time.Second)
+		for _, id := range []object.ProxyID{1, 2} {
+			if got := g.node(id).SetBackSince(before); got != (step < 0) {
+				t.Errorf("after a step of %v, replica %d says %v", step, id, got)
+			}
+		}
+	}
+}

@@ -23,9 +23,10 @@ type Backend interface {
 	Read(key object.Key, who node.Reader, timeout time.Duration) node.Answer
 	TracedRead(key object.Key, who node.Reader, timeout time.Duration) node.Answer
 	List(q node.Query, timeout time.Duration) node.Page
-	// Stats is called for /readyz, /metrics and /v1/status, and at most once a second
-	// otherwise. It may be a few milliseconds old.
+	// Stats is called for /readyz, /metrics and /v1/status. It may be a few milliseconds old.
 	Stats() node.Stats
+	// Wall is the cluster's time, as the core knows it now. It is called for most requests, and must not wait.
+	Wall() object.Millis
 	// Atlas is the newest version, and never nil. It is called for every request,
 	// so it must cost no more than an atomic load.
 	Atlas() *atlas.Atlas

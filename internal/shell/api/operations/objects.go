@@ -337,7 +337,6 @@ func (s *Runner) concludeOperation(x *Request) *problem.Problem {
 	s.askAgainIfMisspelled(x)
 	if outcome.Status == object.Invalid && !x.plan.idGiven {
 		// Our own ID may be at fault, if the cluster's time has just stepped back.
-		s.clock.invalidate()
 		s.invent(x)
 		op.ID, op.Epoch = x.runningID(), x.OperationID.epoch
 		s.respell(x)
