@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"math"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -11,48 +10,76 @@ import (
 // Remnants is a state as it was captured, to be searched for what may be left of deleted objects. Any goroutine may do so.
 type Remnants struct {
 	contents *Contents
-	// oldestArchived is the second of the oldest receipts in the archive.
-	oldestArchived int64
+	archived map[int64]*generation
 }
 
 // Remnants captures a committed state.
 func (s *State) Remnants() *Remnants {
-	r := &Remnants{contents: s.Contents(), oldestArchived: math.MaxInt64}
-	for second := range s.Archive.generations {
-		r.oldestArchived = min(r.oldestArchived, second)
+	r := &Remnants{contents: s.Contents(), archived: map[int64]*generation{}}
+	for second, g := range s.Archive.generations {
+		r.archived[second] = &generation{chunks: slices.Clone(g.chunks)}
 	}
 	return r
 }
 
-// MayHave reports whether the state may have a value that some erasures, at least one, are to be rid of.
-//
-// A receipt does not say which keys its operation has read. So any counts that has some value or result,
-// and an ID that could have run before the erasures.
-func (r *Remnants) MayHave(erasures []atlas.Erasure) bool {
-	horizon := erasures[len(erasures)-1].At + object.MaxLead
+// Finds is what searches of states have found.
+type Finds struct {
+	// Keys are those of erasures whose objects are still there.
+	Keys map[object.Key]bool
+	// Seconds are the dates of the receipts that may tell of a value. A receipt does not say which keys its operation has read.
+	Seconds map[int64]bool
+}
+
+// Search looks through states for what some erasures are to be rid of. It reads only those
+// archived receipts that are dated after some time, and counts all the others, which are many and soon expire.
+func Search(states []*Remnants, erasures []atlas.Erasure, readAfter object.Millis) Finds {
+	f := Finds{Keys: map[object.Key]bool{}, Seconds: map[int64]bool{}}
 	through := map[object.Key]object.Version{}
 	for _, e := range erasures {
 		through[e.Key] = e.Through
 	}
-	tells := func(receipt object.Receipt) bool {
-		if receipt.ID.Time() > horizon {
-			return false
+	for _, r := range states {
+		for at, g := range r.archived {
+			if at <= second(readAfter) || g.tells() {
+				f.Seconds[at] = true
+			}
 		}
-		var outcome object.Outcome
-		_, err := outcome.UnmarshalMsg(receipt.Outcome)
-		return err != nil || outcome.Size() > 0
-	}
-	for o := range r.contents.Objects.All {
-		if o.Exists() && o.Version <= through[o.Key] || slices.ContainsFunc(o.Receipts, tells) {
-			return true
+		for o := range r.contents.Objects.All {
+			f.add(o, o.Version <= through[o.Key])
 		}
-	}
-	for _, parcel := range r.contents.Outbox {
-		for _, o := range parcel.Objects {
-			if _, erased := through[o.Key]; erased && o.Exists() || slices.ContainsFunc(o.Receipts, tells) {
-				return true
+		for _, parcel := range r.contents.Outbox {
+			for _, o := range parcel.Objects {
+				_, erased := through[o.Key]
+				f.add(o, erased)
 			}
 		}
 	}
-	return r.oldestArchived <= second(horizon)
+	return f
+}
+
+func (f Finds) add(o *object.Object, erased bool) {
+	if erased && o.Exists() {
+		f.Keys[o.Key] = true
+	}
+	for _, receipt := range o.Receipts {
+		if at := second(receipt.ID.Time()); !f.Seconds[at] && tells(receipt) {
+			f.Seconds[at] = true
+		}
+	}
+}
+
+// tells reports whether a receipt has any value or text.
+func tells(receipt object.Receipt) bool {
+	var outcome object.Outcome
+	_, err := outcome.UnmarshalMsg(receipt.Outcome)
+	return err != nil || outcome.Size() > 0
+}
+
+func (g *generation) tells() bool {
+	for r, next, found := g.read(position{}); found; r, next, found = g.read(next) {
+		if tells(r.Receipt) {
+			return true
+		}
+	}
+	return false
 }

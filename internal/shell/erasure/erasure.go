@@ -12,7 +12,8 @@
 //   - In feeds, which keep it on purpose, until an erasure has them put a marker in its place (changefeed/erase.go).
 //
 // So a value is gone after the first scrub that begins once its receipts have expired. Scrubs come often enough for that to be in time.
-// For an erasure, a proxy scrubs as soon as the receipts should have expired, and checks that in the states which it has saved.
+// For an erasure, a proxy scrubs as soon as the receipts should have expired, and checks that in the states which it has saved (receipts.go).
+// It then keeps the erasure in a ledger, so that no old disk or snapshot brings the values back (catchup.go).
 package erasure
 
 import (
@@ -22,7 +23,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sort"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/shell/raftlog"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
 )
@@ -47,6 +49,7 @@ const (
 // Proxy is what the service needs of the rest.
 type Proxy interface {
 	Atlas() *atlas.Atlas
+	Freshness() node.Freshness
 	Command(c atlas.Command, timeout time.Duration) node.CommandResult
 	// Remnants and Scrub are those of node.Node. They report whether the core has answered.
 	Remnants() ([]node.Remnants, bool)
@@ -62,6 +65,8 @@ type Config struct {
 	Within time.Duration
 	// Stamp is a file that is dated by the last scrub. Until there is one, that of Born counts.
 	Stamp, Born string
+	// Ledger is the file of the erasures that have been done.
+	Ledger string
 	// Ask is transport.Asker.Ask, and Now the cluster's time.
 	Ask func(ctx context.Context, to object.ProxyID, question []byte) ([]byte, error)
 	Now func() object.Millis
@@ -75,10 +80,28 @@ type Service struct {
 	done atomic.Uint64
 	// scrubbed is when the last scrub began, and restUntil when the next may.
 	scrubbed, restUntil time.Time
+	receipts            *receiptWaits
+	// ledger is replaced only by catchUp until that has closed caughtUp, and from then on only by finish.
+	ledger   atomic.Pointer[ledger]
+	caughtUp chan struct{}
+}
+
+// New reads the ledger. The rest of the configuration is not used before Run.
+func New(config Config) *Service {
+	s := &Service{Config: config, receipts: newReceiptWaits(), caughtUp: make(chan struct{})}
+	l, err := readLedger(config.Ledger)
+	if err != nil {
+		s.Log.Warn("cannot read which erasures this disk has had; other proxies will tell, and they are done again", "error", err)
+	}
+	s.ledger.Store(l)
+	return s
 }
 
 // Run works until its context ends.
 func (s *Service) Run(ctx context.Context) {
+	var catching sync.WaitGroup
+	defer catching.Wait()
+	catching.Go(func() { s.catchUp(ctx) })
 	for _, path := range []string{s.Born, s.Stamp} {
 		if info, err := os.Stat(path); err == nil {
 			s.scrubbed = info.ModTime()
@@ -97,11 +120,16 @@ func (s *Service) Run(ctx context.Context) {
 			continue
 		}
 		ready := s.readyErasure(a)
+		s.tellOfFutureReceipts(ctx)
 		if since := time.Since(s.scrubbed); ready == 0 && since >= 0 && since < time.Duration(early*float64(Period(s.Within, a.Settings.Receipts))) {
 			s.endErasures(ctx, a)
-		} else if err := s.scrub(ctx); err == nil {
-			s.done.Store(max(s.done.Load(), uint64(ready)))
-		} else if ctx.Err() == nil {
+			continue
+		}
+		err := s.scrub(ctx)
+		if err == nil && ready != 0 {
+			err = s.finish(a, ready)
+		}
+		if err != nil && ctx.Err() == nil {
 			s.Log.Error("cannot rid the disk of deleted values", "error", err)
 		}
 	}
@@ -114,33 +142,69 @@ func Period(within, receipts time.Duration) time.Duration {
 }
 
 // readyErasure returns the ID of the last erasure for which only a scrub is left to do, or 0.
-func (s *Service) readyErasure(a *atlas.Atlas) atlas.Version {
-	if uint64(a.LastErasure()) <= s.done.Load() || slices.ContainsFunc(a.Shelves, func(s atlas.Shelf) bool { return s.Recovering() }) {
+func (s *Service) readyErasure(a *atlas.Atlas) (ready atlas.Version) {
+	if !s.hasCaughtUp() || slices.ContainsFunc(a.Shelves, func(s atlas.Shelf) bool { return s.Recovering() }) {
 		return 0
 	}
-	expired, fed := s.Now()-object.Millis(a.Settings.Receipts.Milliseconds()), s.Feeds.Erased()
+	missed := s.missed(a)
+	due := slices.DeleteFunc(slices.Clone(a.Erasures), func(e atlas.Erasure) bool { return uint64(e.ID) <= s.done.Load() })
+	if len(missed)+len(due) == 0 {
+		return 0
+	}
+	now, kept, fed := s.Now(), object.Millis(a.Settings.Receipts.Milliseconds()), s.Feeds.Erased()
 	if s.Feeds.Idle() {
 		fed = a.Version
 	}
-	due := slices.DeleteFunc(slices.Clone(a.Erasures), func(e atlas.Erasure) bool { return uint64(e.ID) <= s.done.Load() || e.ID > fed || e.At > expired })
-	if len(due) == 0 {
+	if len(missed) == 0 && !slices.ContainsFunc(due, func(e atlas.Erasure) bool { return s.receipts.worthALook(e.ID, now, kept) }) {
 		return 0
 	}
-	defer s.rest(time.Now(), shortestRest/2)
-	replicas, answered := s.Proxy.Remnants()
-	runtimetune.BorrowProc()
-	defer runtimetune.ReturnProc()
-	// Where erasures keep coming, the newest are never ready.
-	clean := sort.Search(len(due), func(i int) bool {
-		return !answered || slices.ContainsFunc(replicas, func(r node.Remnants) bool { return !r.InTouch || r.MayHave(due[:i+1]) })
+	finds, inTouch := s.search(due, now)
+	if len(missed) > 0 { // their receipts had expired before they ended
+		ready = missed[len(missed)-1].ID
+	}
+	if !inTouch || ready > fed {
+		return 0
+	}
+	waiting := slices.IndexFunc(due, func(e atlas.Erasure) bool {
+		return e.ID > fed || inBackup(a, e) || finds.Keys[e.Key] || !s.receipts.over(e.ID, finds.Seconds, now, kept)
 	})
-	switch {
-	case clean == len(due):
-		return due[clean-1].ID
-	case due[clean].ID == due[0].ID:
-		return 0
+	for _, e := range due { // where erasures keep coming, the newest are never ready; and several may share an ID
+		if waiting < 0 || e.ID < due[waiting].ID {
+			ready = e.ID
+		}
 	}
-	return due[clean].ID - 1
+	return ready
+}
+
+// inBackup reports whether a backup is under way whose cut may have an erasure's values. A backup must be whole, so none is left out of it.
+func inBackup(a *atlas.Atlas, e atlas.Erasure) bool {
+	return slices.ContainsFunc(a.Cuts, func(c atlas.Cut) bool { return c.Number <= e.ID && !c.ForSnapshot() })
+}
+
+// search looks through the replicas for what some erasures wait for, unless one of them may be far behind.
+func (s *Service) search(due []atlas.Erasure, now object.Millis) (finds shelf.Finds, inTouch bool) {
+	defer s.rest(time.Now(), shortestRest/2)
+	replicas, inTouch := s.Proxy.Remnants()
+	var states []*shelf.Remnants
+	for _, r := range replicas {
+		inTouch = inTouch && r.InTouch
+		states = append(states, r.Remnants)
+	}
+	if inTouch && len(due) > 0 {
+		runtimetune.BorrowProc()
+		defer runtimetune.ReturnProc()
+		finds = shelf.Search(states, due, now+object.MaxLead)
+		s.receipts.see(due, finds.Seconds, now)
+	}
+	return finds, inTouch
+}
+
+func (s *Service) tellOfFutureReceipts(ctx context.Context) {
+	s.receipts.tell(func(ahead map[int64]atlas.Version) bool {
+		defer s.rest(time.Now(), shortestRest/2)
+		replies, asked := s.poll(ctx, question{Ahead: ahead})
+		return len(replies) == asked
+	})
 }
 
 // rest keeps the share of time for such work at a fifth.

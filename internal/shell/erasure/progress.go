@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -15,37 +13,17 @@ import (
 // Question asks a proxy for its Answer.
 const Question = "erased"
 
-const (
-	answerPatience = 2 * time.Second
-	asksAtOnce     = 64
-)
-
 // Answer is the ID of the last erasure that this proxy has done.
 func (s *Service) Answer() []byte { return strconv.AppendUint(nil, s.done.Load(), 10) }
 
 // Erased asks all proxies for their Answer. It leaves out those that give none.
 func (s *Service) Erased(ctx context.Context) map[object.ProxyID]atlas.Version {
-	proxies := s.Proxy.Atlas().Proxies
-	answers := make([][]byte, len(proxies))
-	var asking errgroup.Group
-	asking.SetLimit(asksAtOnce)
-	for i, p := range proxies {
-		if p.ID == s.Self {
-			answers[i] = s.Answer()
-		} else if p.State != atlas.Removed && p.State != atlas.Absent {
-			asking.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, answerPatience)
-				defer cancel()
-				answers[i], _ = s.Ask(ctx, p.ID, []byte(Question)) // a failure leaves no answer
-				return nil
-			})
-		}
-	}
-	_ = asking.Wait() // none fails
+	answers, _ := s.askOthers(ctx, []byte(Question))
+	answers[s.Self] = s.Answer()
 	erased := map[object.ProxyID]atlas.Version{}
-	for i, answer := range answers {
+	for proxy, answer := range answers {
 		if id, err := strconv.ParseUint(string(answer), 10, 64); err == nil {
-			erased[proxies[i].ID] = atlas.Version(id)
+			erased[proxy] = atlas.Version(id)
 		}
 	}
 	return erased

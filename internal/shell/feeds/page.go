@@ -55,6 +55,7 @@ func (s *Service) Page(ctx context.Context, r Request) (_ *changefeed.Page, rele
 	page, err := s.page(ctx, r)
 	if err == nil {
 		page.NotePace(asked, s.Now(), r.Bytes)
+		err = s.Erasures.MaskPage(ctx, page)
 	}
 	return page, r.place.leave, err
 }
@@ -157,7 +158,7 @@ func (s *Service) announceCut(ctx context.Context, feed *atlas.Feed, filter chan
 		}
 	}
 	cursor := changefeed.NewCursor(feed, filter)
-	cursor.Snapshot = &changefeed.Snapshot{ID: "feed-" + rand.Text()}
+	cursor.Snapshot = &changefeed.Snapshot{ID: atlas.SnapshotCutID(rand.Text())}
 	return &changefeed.Page{Snapshot: true, More: true, Cursor: cursor}, s.keepCut(ctx, cursor.Snapshot)
 }
 

@@ -27,7 +27,8 @@ func (farShelf) Atlas() *atlas.Atlas {
 // quietService reads a feed in which nothing happens, from a keeper that is a round trip away.
 func quietService() *Service {
 	return &Service{room: newRoom(), Config: Config{
-		Self: 1, Proxy: farShelf{}, Now: func() object.Millis { return object.Millis(time.Now().UnixMilli()) },
+		Erasures: masked{},
+		Self:     1, Proxy: farShelf{}, Now: func() object.Millis { return object.Millis(time.Now().UnixMilli()) },
 		Ask: func(context.Context, object.ProxyID, []byte) ([]byte, error) {
 			time.Sleep(roundTrip)
 			return encode(nil, &changefeed.Answer{Batches: []changefeed.Batch{{Status: changefeed.AtLeadersEnd}}}), nil

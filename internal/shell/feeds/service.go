@@ -36,10 +36,18 @@ type Proxy interface {
 	NewestAtlas(timeout time.Duration) node.CommandResult
 }
 
+// Erasures is erasure.Service.
+type Erasures interface {
+	Owed(*atlas.Atlas) *atlas.Atlas
+	Mask(records []byte) []byte
+	MaskPage(context.Context, *changefeed.Page) error
+}
+
 // Config is what a service starts with.
 type Config struct {
-	Self  object.ProxyID
-	Proxy Proxy
+	Self     object.ProxyID
+	Proxy    Proxy
+	Erasures Erasures
 	// Ask is transport.Asker.Ask, and Now the cluster's time.
 	Ask func(ctx context.Context, to object.ProxyID, question []byte) ([]byte, error)
 	Now func() object.Millis
@@ -81,7 +89,7 @@ func (s *Service) Start() {
 	s.stop = stop
 	warn := rate.Sometimes{Interval: time.Minute}
 	s.every(ctx, changefeed.MaintainEvery, func() {
-		if err := s.Store.Maintain(s.Proxy.Atlas(), s.Now(), s.folder.spare()); err != nil {
+		if err := s.Store.Maintain(s.Erasures.Owed(s.Proxy.Atlas()), s.Now(), s.folder.spare()); err != nil {
 			warn.Do(func() {
 				s.Log.Error("cannot keep the records of change feeds, which are left to other proxies", "error", err)
 			})
@@ -163,6 +171,9 @@ func (s *Service) Answer(from object.ProxyID, encoded []byte) []byte {
 	var q changefeed.Question
 	if _, err := q.UnmarshalMsg(encoded); err != nil {
 		return nil
+	}
+	for i := range q.Gifts {
+		q.Gifts[i].Records = s.Erasures.Mask(q.Gifts[i].Records)
 	}
 	return encode(nil, s.keeper.Answer(s.Proxy.Atlas(), from, &q, s.Now()))
 }

@@ -14,10 +14,11 @@ import (
 )
 
 func (s *server) newErasure() *erasure.Service {
-	return &erasure.Service{Config: erasure.Config{
+	return erasure.New(erasure.Config{
 		Self: s.self, Proxy: s, Logs: s.folder.store, Feeds: s.feeds.Store, Within: cmp.Or(s.config.EraseWithin, erasure.DefaultWithin),
 		Stamp: filepath.Join(s.config.Dir, scrubbedFile), Born: filepath.Join(s.config.Dir, pki.KeyFile), Now: s.feeds.Now, Log: s.config.Log,
-	}}
+		Ledger: filepath.Join(s.config.Dir, erasuresFile),
+	})
 }
 
 func (s *server) startErasure() {

@@ -69,7 +69,8 @@ func (e *outlivedError) explain(dir string) error {
 	return fmt.Errorf("%w\nTo join as a new proxy, move %s away first. That removes any proxy that has its name now", e, dir)
 }
 
-// setAside moves the store first. A folder without that is an empty one, so a crash from then on ends in an ordinary join.
+// setAside moves the store before the key. A folder without a store is an empty one, so a crash from then on ends in
+// an ordinary join. That must find nothing of the old proxy's feeds.
 func setAside(dir string) error {
 	aside := filepath.Join(dir, outlivedFolder)
 	if err := os.RemoveAll(aside); err != nil {
@@ -78,7 +79,7 @@ func setAside(dir string) error {
 	if err := os.Mkdir(aside, 0o700); err != nil {
 		return err
 	}
-	for _, name := range []string{storeFolder, pki.KeyFile, guardFile} {
+	for _, name := range []string{feedsFolder, erasuresFile, storeFolder, pki.KeyFile, guardFile} {
 		if err := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

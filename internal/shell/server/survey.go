@@ -28,6 +28,9 @@ func (s *server) answer(a *atlas.Atlas, asker object.ProxyID, question []byte) [
 	if rest, found := bytes.CutPrefix(question, []byte(feeds.QuestionPrefix)); found {
 		return s.feeds.Answer(asker, rest)
 	}
+	if rest, found := bytes.CutPrefix(question, []byte(erasure.QuestionPrefix)); found {
+		return s.erasure.Reply(rest)
+	}
 	if string(question) == erasure.Question {
 		return s.erasure.Answer()
 	}

@@ -95,6 +95,9 @@ func (s *Handlers) Part(x *Request) *problem.Problem {
 	if errCut != nil || errShelf != nil || paged && errFrom != nil {
 		return problem.Invalid.Because("cut, shelf and from are numbers")
 	}
+	if slices.ContainsFunc(s.backend.Atlas().Cuts, func(c atlas.Cut) bool { return c.Number == atlas.Version(cut) && c.ForSnapshot() }) {
+		return problem.Invalid.Because("that cut is for a feed's snapshot") // it may have values that have been erased since
+	}
 	part := s.backend.Part(atlas.Version(cut), object.ShelfID(shelf))
 	if part == nil {
 		p := problem.Unavailable.Because("this proxy has no part of shelf %d for that cut, or not yet", shelf)

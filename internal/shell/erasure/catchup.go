@@ -1,0 +1,155 @@
+package erasure
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// The atlas drops an erasure once every proxy has said that it has done it. So a proxy misses none while it runs.
+// But it may start on an older copy of its disk, or as a newcomer. So it first asks the others for their ledgers, and
+// takes the longest. Until then it makes no page of a feed, and does no erasure.
+//
+// Every page passes its maker's ledger, and every gift of records its taker's. So it does not matter
+// what an old disk or an old cut tells another proxy.
+
+const (
+	catchUpEvery = 200 * time.Millisecond
+	// ledgerPatience allows for the largest ledger on a link of 1 Mbit/s.
+	ledgerPatience = time.Minute
+)
+
+// ErrBehind refuses a page at a proxy that may have missed an erasure.
+var ErrBehind = errors.New("this proxy has just started, and has yet to hear from most others which values have been erased")
+
+func (s *Service) catchUp(ctx context.Context) {
+	for pause := catchUpEvery; ; {
+		if s.Proxy.Freshness() == node.CaughtUp {
+			if s.copyLedger(ctx) {
+				close(s.caughtUp)
+				return
+			}
+			pause = min(2*pause, answerPatience)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+// copyLedger reports whether the ledger now has all that most proxies' have.
+func (s *Service) copyLedger(ctx context.Context) bool {
+	a, own := s.Proxy.Atlas(), s.ledger.Load()
+	if !everErased(a) {
+		return true
+	}
+	replies, asked := s.poll(ctx, question{})
+	if 2*(len(replies)+1) <= asked+1 {
+		return false
+	}
+	longest, last := s.Self, own.last()
+	for id, r := range replies {
+		if r.Last > last {
+			longest, last = id, r.Last
+		}
+	}
+	if longest != s.Self {
+		r, answered := s.fetch(ctx, longest, own.last())
+		if !answered || r.Last < last {
+			return false
+		}
+		own = own.with(r.Entries, r.Forgotten)
+		s.ledger.Store(own)
+	}
+	if own.Forgotten > max(own.Done, a.Proxy(s.Self).Joined) {
+		s.Log.Warn("this disk has missed more erasures than any proxy remembers; its records of feeds are dropped, and fetched again")
+		s.Feeds.DiscardLoaded()
+	}
+	return true
+}
+
+func everErased(a *atlas.Atlas) bool { return a.Changed.Erasures != 0 }
+
+func (s *Service) fetch(ctx context.Context, from object.ProxyID, after atlas.Version) (reply, bool) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	text, err := s.Ask(ctx, from, question{After: &after}.encode())
+	r, valid := decodeReply(text)
+	return r, valid && err == nil
+}
+
+func (s *Service) hasCaughtUp() bool {
+	select {
+	case <-s.caughtUp:
+		return true
+	default:
+		return false
+	}
+}
+
+// missed returns the erasures that have ended without this disk.
+func (s *Service) missed(a *atlas.Atlas) []atlas.Erasure {
+	l := s.ledger.Load()
+	return slices.DeleteFunc(erasuresOf(after(l.Entries, l.Done)), func(e atlas.Erasure) bool {
+		return e.ID > a.Version || len(a.Erasures) > 0 && e.ID >= a.Erasures[0].ID
+	})
+}
+
+// Owed returns an atlas whose erasures are those that this disk has to do. They must be done in order, so it has none until all are known.
+func (s *Service) Owed(a *atlas.Atlas) *atlas.Atlas {
+	owing := *a
+	owing.Erasures = nil
+	if s.hasCaughtUp() {
+		owing.Erasures = append(s.missed(a), a.Erasures...)
+	}
+	return &owing
+}
+
+// Mask takes the values that this proxy knows to be erased out of some records.
+func (s *Service) Mask(records []byte) []byte { return s.ledger.Load().mask.Apply(records) }
+
+// MaskPage takes all erased values out of a page that is about to leave.
+func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
+	if !s.hasCaughtUp() && everErased(s.Proxy.Atlas()) {
+		select {
+		case <-s.caughtUp:
+		case <-ctx.Done():
+			return ErrBehind
+		}
+	}
+	l := s.ledger.Load()
+	if cut := page.Cursor.Snapshot; page.Snapshot && cut != nil && cut.Cut < l.Forgotten {
+		return changefeed.ErrExpired
+	}
+	for i, records := range page.Records {
+		page.Records[i] = l.mask.Apply(records)
+	}
+	return nil
+}
+
+// finish records that this disk has had an atlas's erasures up to some ID, and those that it had missed.
+func (s *Service) finish(a *atlas.Atlas, through atlas.Version) error {
+	var entries []entry
+	for _, e := range a.Erasures {
+		if e.ID <= through {
+			entries = append(entries, entry{e.ID, e.Key, e.Through})
+		}
+	}
+	next := s.ledger.Load().with(entries, 0)
+	next.Done = max(next.Done, through)
+	if err := next.write(s.Ledger); err != nil {
+		return err
+	}
+	s.ledger.Store(next)
+	s.done.Store(max(s.done.Load(), uint64(through)))
+	s.receipts.end(through)
+	return nil
+}

@@ -1,0 +1,93 @@
+package erasure
+
+import (
+	"encoding/json"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"sort"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/statefile"
+)
+
+// remembered is how many erasures a ledger keeps.
+const remembered = 16384
+
+// ledger has the erasures that some proxy has done, for after the atlas has dropped them. It is never changed once it is shared.
+//
+// Invariant: it has every erasure after Forgotten and up to its last, by ascending ID, but for those that a later one of the same key has replaced.
+type ledger struct {
+	Forgotten atlas.Version `json:"forgotten"`
+	Entries   []entry       `json:"erasures"`
+	// Done is the last that this disk has had.
+	Done atlas.Version `json:"done"`
+
+	mask changefeed.Mask
+}
+
+type entry struct {
+	ID      atlas.Version  `json:"id"`
+	Key     object.Key     `json:"key"`
+	Through object.Version `json:"through"`
+}
+
+func (l *ledger) last() atlas.Version {
+	if len(l.Entries) == 0 {
+		return l.Forgotten
+	}
+	return l.Entries[len(l.Entries)-1].ID
+}
+
+// after returns the entries that follow some ID.
+func after(entries []entry, id atlas.Version) []entry {
+	return entries[sort.Search(len(entries), func(i int) bool { return entries[i].ID > id }):]
+}
+
+func erasuresOf(entries []entry) []atlas.Erasure {
+	erasures := make([]atlas.Erasure, len(entries))
+	for i, e := range entries {
+		erasures[i] = atlas.Erasure{ID: e.ID, Key: e.Key, Through: e.Through}
+	}
+	return erasures
+}
+
+// with returns a ledger that also has some entries, which leave out nothing after its last but what has been forgotten.
+func (l *ledger) with(entries []entry, forgotten atlas.Version) *ledger {
+	next := &ledger{Forgotten: l.Forgotten, Entries: slices.Concat(l.Entries, after(entries, l.last())), Done: l.Done}
+	if forgotten > l.last() {
+		next.Forgotten = forgotten
+	}
+	if excess := len(next.Entries) - remembered; excess > 0 {
+		next.Forgotten = max(next.Forgotten, next.Entries[excess-1].ID)
+	}
+	next.Entries = after(next.Entries, next.Forgotten)
+	next.mask = changefeed.NewMask(erasuresOf(next.Entries))
+	return next
+}
+
+// ledgerFile has a checksum, since a wrong digit would hide values that nobody has erased.
+type ledgerFile struct {
+	Ledger   json.RawMessage `json:"ledger"`
+	Checksum uint32          `json:"crc32"`
+}
+
+func (l *ledger) write(path string) error {
+	text, _ := json.Marshal(l) // it has only numbers and strings
+	return statefile.Write(path, ledgerFile{text, crc32.ChecksumIEEE(text)})
+}
+
+// readLedger returns an empty one if there is no file, and also with any error.
+func readLedger(path string) (*ledger, error) {
+	var file ledgerFile
+	var l ledger
+	if found, err := statefile.Read(path, &file); !found {
+		return &ledger{}, err
+	}
+	if crc32.ChecksumIEEE(file.Ledger) != file.Checksum || json.Unmarshal(file.Ledger, &l) != nil {
+		return &ledger{}, errors.New(path + " is damaged")
+	}
+	return l.with(nil, 0), nil
+}

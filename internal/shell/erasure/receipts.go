@@ -1,0 +1,109 @@
+package erasure
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// wrongLead is how far ahead of the cluster's time only a wrong clock can have let a receipt be dated.
+const wrongLead = 2 * object.MaxLead
+
+// receiptWaits knows which receipts each erasure must outlast. It tells receipts apart by the seconds of their IDs.
+//
+// A date does not show whether a receipt is older than an erasure, since clocks may have been wrong for either. The logs do: an
+// erasure waits for all the receipts that this proxy's replicas have when it first looks, whatever their dates.
+// Receipts also arrive with objects from other shelves. So it waits for any that right clocks could have let run before it, and
+// for those that are dated in the future here or at another proxy, which tells this one of them.
+type receiptWaits struct {
+	mu    sync.Mutex
+	waits map[atlas.Version]receiptWait // by the erasure's ID
+	// ahead has the seconds that were in the future, each with the last erasure that was under way then. Untold is what other proxies may not know of that.
+	ahead, untold map[int64]atlas.Version
+}
+
+// receiptWait is for the receipts that are dated up to object.MaxLead after a time, and those of some later seconds.
+type receiptWait struct {
+	at    object.Millis
+	later []int64
+}
+
+func newReceiptWaits() *receiptWaits {
+	return &receiptWaits{waits: map[atlas.Version]receiptWait{}, ahead: map[int64]atlas.Version{}, untold: map[int64]atlas.Version{}}
+}
+
+func secondOf(at object.Millis) int64 { return int64(at) / 1000 }
+
+// begun is false again once the clock has gone back far behind the wait's time, or it would be for receipts that are yet to be made.
+func (r *receiptWaits) begun(id atlas.Version, now object.Millis) bool {
+	w, found := r.waits[id]
+	return found && w.at <= now+object.MaxLead
+}
+
+// worthALook reports whether an erasure's wait has yet to begin, or may have ended, given how long receipts are kept.
+func (r *receiptWaits) worthALook(id atlas.Version, now, kept object.Millis) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.begun(id, now) || r.waits[id].at+kept <= now
+}
+
+// see takes the seconds of the receipts that the replicas have now, while some erasures, at least one, are to be done.
+func (r *receiptWaits) see(erasures []atlas.Erasure, seconds map[int64]bool, now object.Millis) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, e := range erasures {
+		if !r.begun(e.ID, now) {
+			at := min(e.At, now)
+			later := slices.DeleteFunc(slices.Collect(maps.Keys(seconds)), func(s int64) bool { return s <= secondOf(at+object.MaxLead) })
+			r.waits[e.ID] = receiptWait{at, later}
+		}
+	}
+	last := erasures[len(erasures)-1].ID
+	for s := range seconds {
+		if s > secondOf(now+wrongLead) && r.ahead[s] < last {
+			r.ahead[s], r.untold[s] = last, last
+		}
+	}
+}
+
+// over reports whether an erasure that has been seen waits for none of some receipts.
+func (r *receiptWaits) over(id atlas.Version, seconds map[int64]bool, now, kept object.Millis) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w := r.waits[id]
+	for s := range seconds {
+		if s <= secondOf(w.at+object.MaxLead) || slices.Contains(w.later, s) || r.ahead[s] >= id {
+			return false
+		}
+	}
+	return w.at+kept <= now
+}
+
+// tell has a function pass on what other proxies may not know, and keeps that for the next time unless it has reached all.
+func (r *receiptWaits) tell(all func(map[int64]atlas.Version) (reached bool)) {
+	if len(r.untold) > 0 && all(r.untold) { // only the goroutine that calls see uses it
+		clear(r.untold)
+	}
+}
+
+// hear takes what another proxy tells.
+func (r *receiptWaits) hear(ahead map[int64]atlas.Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for s, id := range ahead {
+		r.ahead[s] = max(r.ahead[s], id)
+	}
+}
+
+// end forgets the erasures up to some ID.
+func (r *receiptWaits) end(through atlas.Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ended := func(_ int64, id atlas.Version) bool { return id <= through }
+	maps.DeleteFunc(r.waits, func(id atlas.Version, _ receiptWait) bool { return id <= through })
+	maps.DeleteFunc(r.ahead, ended)
+	maps.DeleteFunc(r.untold, ended)
+}
