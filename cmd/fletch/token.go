@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
@@ -91,6 +92,9 @@ all the same, but that cannot be confirmed: the command then fails, and names th
 	}
 	ifExists := ifExistsFlag(cmd)
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		if pki.HasSecret(args[0]) {
+			return hinted(errors.New("that is a token's secret, and nothing has been revoked"), "give its name: `fletch token list` shows the names")
+		}
 		found, err := removeListed(ctx, args[0], func(t client.Token) string { return t.Name }, c.Tokens, c.RevokeToken)
 		if err != nil {
 			return err

@@ -66,9 +66,6 @@ func (s *Server) readFeed(x *exchange) *problem.Problem {
 	case err != nil:
 		return problem.Unavailable.Because("%v", err)
 	}
-	if p := s.reauthorize(x); p != nil { // the page may have changes from after a revocation
-		return p
-	}
 	return s.answerPage(x, page, spec.PreviousValues)
 }
 

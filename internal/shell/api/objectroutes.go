@@ -174,14 +174,14 @@ func travel(answer *node.Answer, wait time.Duration) time.Duration {
 	return max(wait-answer.Gather-answer.Commit, 0)
 }
 
-// explainTime adds Server-Timing for a client that asks.
+// explainTime adds Server-Timing for a client that asks. A user is never told the holder.
 func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duration) {
 	if !x.wantsTiming {
 		return
 	}
 	timing := fmt.Sprintf("travel;dur=%.3f, gather;dur=%.3f, commit;dur=%.3f, total;dur=%.3f",
 		operations.Millis(travel(answer, wait)), operations.Millis(answer.Gather), operations.Millis(answer.Commit), operations.Millis(time.Since(x.Time())))
-	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil {
+	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil && x.Identity == nil {
 		timing += fmt.Sprintf(", holder;desc=%q", holder.Name)
 	}
 	x.Response.Header.Set("Server-Timing", timing)

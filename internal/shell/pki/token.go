@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"errors"
+	"regexp"
 	"strings"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -17,6 +18,11 @@ const (
 	clientPrefix = "fletch_"
 	joinPrefix   = "fletchjoin_"
 )
+
+var secretPattern = regexp.MustCompile("(" + clientPrefix + "|" + joinPrefix + "[0-9a-f]+_)[A-Z2-7]{26}")
+
+// HasSecret reports whether a text has anything in it that looks like a token's secret.
+func HasSecret(text string) bool { return secretPattern.MatchString(text) }
 
 // The reasons for which Authenticate refuses a token.
 var (

@@ -17,6 +17,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
+	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
 // Handlers serve the requests that change the atlas, and those that report on the cluster.
@@ -55,6 +56,9 @@ func New(c Config) *Handlers {
 
 // command changes the atlas. verb and subject are for the log.
 func (s *Handlers) command(x *Request, c atlas.Command, verb, subject string) (node.CommandResult, *problem.Problem) {
+	if pki.HasSecret(subject) || s.auth.FindToken(sha256.Sum256([]byte(subject))) != nil { // it would reach the log
+		return node.CommandResult{}, problem.Invalid.Because("that is a token's secret; give its name")
+	}
 	x.Act = Act{verb, subject}
 	a := s.backend.Atlas()
 	if p := checkRoom(a, &c); p != nil && !x.repeatsCommand(a) {

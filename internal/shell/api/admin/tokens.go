@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
@@ -178,9 +177,6 @@ func (s *Handlers) addToken(x *Request, secret string, token atlas.Token) *probl
 
 func (s *Handlers) RevokeToken(x *Request) *problem.Problem {
 	name := x.Name()
-	if s.auth.FindToken(sha256.Sum256([]byte(name))) != nil {
-		return problem.Invalid.Because("that is a token's secret; give its name")
-	}
 	return s.change(x, atlas.Command{RevokeToken: name}, "revoke", name, "there is now no token named %s"+silentProxies(s.backend.Atlas()))
 }
 

@@ -15,8 +15,10 @@ import (
 type Connection struct {
 	Socket  Socket
 	Address netip.Prefix
-	// Dismissed is set if its latest token has been revoked. It then ends once it has no request under way.
+	// Dismissed is set if its latest token has been revoked. It then ends once it has no request under way that may have an effect.
 	Dismissed atomic.Bool
+	// Asking is set while its request only asks a question, and so may be cut off.
+	Asking atomic.Bool
 
 	state  atomic.Int32
 	visit  *visit // nil unless it is in the lobby
@@ -46,7 +48,10 @@ func (c *Connection) BeginRequest() bool {
 }
 
 // EndRequest lets the connection be closed for another.
-func (c *Connection) EndRequest() { c.state.CompareAndSwap(serving, waiting) }
+func (c *Connection) EndRequest() {
+	c.Asking.Store(false)
+	c.state.CompareAndSwap(serving, waiting)
+}
 
 func (c *Connection) HasRequest() bool {
 	state := c.state.Load()

@@ -174,14 +174,14 @@ func (r *Registry) CloseIdle() int {
 
 func (r *Registry) CloseAll() { r.sweep(Anything) }
 
-// Dismiss ends the connections whose latest token has been revoked. A request under way gets its answer first.
+// Dismiss ends the connections whose latest token has been revoked. A request under way gets its answer first, unless it only asks a question.
 func (r *Registry) Dismiss(revoked func(Credential) bool) {
 	r.sweep(func(c *Connection) bool {
 		if c.place.class == Anonymous || !revoked(c.place.shown) {
 			return false
 		}
 		c.Dismissed.Store(true)
-		return c.condemnIfIdle()
+		return c.condemnIfIdle() || c.Asking.Load() && c.condemnUnlessRunning()
 	})
 }
 

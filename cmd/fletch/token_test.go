@@ -1,0 +1,21 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/pki"
+)
+
+func TestASecretIsNeverCalledRevoked(t *testing.T) {
+	t.Setenv("FLETCH_TOKEN", "t")
+	service, _ := pki.NewToken("shop", atlas.ScopeRead, nil, 0)
+	join, _ := pki.NewJoinToken("join", atlas.Authority{}, 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) }))
+	defer server.Close()
+	for _, secret := range []string{service, service + "\n", join} {
+		expectRun(t, "", []string{"token", "revoke", secret, "--if-exists", "--url", server.URL}, 1, "a token's secret")
+	}
+}
