@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"strconv"
 	"time"
 
 	"github.com/halden-market/fletch/client"
@@ -26,7 +25,7 @@ func (s *Server) authenticate(x *exchange) *problem.Problem {
 	}
 	if x.Identity != nil {
 		// Her client dates its operation IDs by this, since nobody looks after her device's clock.
-		x.Response.Header.Set("Fletch-Time", strconv.FormatInt(int64(checkedAt), 10))
+		x.tellOwnTime(checkedAt)
 	}
 	return s.admitCaller(x)
 }
@@ -70,7 +69,9 @@ func (s *Server) claimConnection(x *exchange) *problem.Problem {
 	return nil
 }
 
-func whoami(x *exchange) *problem.Problem {
+// whoami also tells the time, since clients ask this before they make an ID.
+func (s *Server) whoami(x *exchange) *problem.Problem {
+	x.tellOwnTime(s.clock.Now())
 	answer := client.Caller{Token: x.Token.Name, Expires: admin.DescribeToken(*x.Token).Expires}
 	if x.Identity != nil {
 		answer = client.Caller{Sub: x.Identity.User.Subject, Claims: map[string]string{}, Expires: answer.Expires}

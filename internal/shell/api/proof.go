@@ -49,6 +49,23 @@ func (x *exchange) tellTime(answer *node.Answer) {
 	x.Response.Header.SetBytesV("Fletch-Time", strconv.AppendInt(x.scratch.out[:0], came, 10))
 }
 
+// tellOwnTime gives an answer this proxy's time. Clients date their IDs by that, but not Fletch-Sent.
+func (x *exchange) tellOwnTime(now object.Millis) {
+	x.Response.Header.Set("Fletch-Time", strconv.FormatInt(int64(now), 10))
+}
+
+// correctDate tells the time to a caller whose write may have failed for its ID's date.
+// She has dated that by some earlier answer, and would go on so, since none of her writes succeeds.
+func (s *Server) correctDate(x *exchange, p *problem.Problem) {
+	id, given, _ := x.GivenID()
+	if !given || x.Token == nil {
+		return
+	}
+	if now := s.clock.Now(); p.Status == http.StatusBadRequest || p.Status == http.StatusGone || id.Time() > now+object.MaxLead {
+		x.tellOwnTime(now)
+	}
+}
+
 // diagnosisPatience is how long a request for the status or the metrics waits for a proof.
 const diagnosisPatience = 500 * time.Millisecond
 

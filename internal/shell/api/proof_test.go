@@ -105,3 +105,19 @@ func TestARevocationSaysWhatItHasNotReached(t *testing.T) {
 	h.fake.edit(func(a *atlas.Atlas) { a.Proxies[2].State = atlas.Down })
 	h.expect(h.send("DELETE /v1/tokens/leaked", ""), http.StatusOK, "frankfurt-1")
 }
+
+func TestAServiceWhoseDatesAreWrongIsToldTheTime(t *testing.T) {
+	h := start(t, Config{})
+	for status, off := range map[object.Status]time.Duration{object.Invalid: time.Hour, object.Unavailable: time.Hour, object.TooOld: -time.Hour} {
+		h.fake.play(script{fail: status})
+		date := object.Millis(time.Now().Add(off).UnixMilli())
+		r := h.send("PUT /v1/objects/a", "1", "Idempotency-Key: "+object.NewOpID(date, 1, 2).String(), fmt.Sprint("Fletch-Sent: ", int64(date)))
+		if r.Header.Get("Fletch-Time") == "" {
+			t.Errorf("a %d for an ID that is off by %v tells no time", r.StatusCode, off)
+		}
+	}
+	h.fake.play(script{})
+	if h.send("GET /v1/caller", "").Header.Get("Fletch-Time") == "" {
+		t.Error("a service cannot ask for the time")
+	}
+}
