@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -177,7 +176,7 @@ func (c *Client) change(ctx context.Context, path string) (Change, error) {
 }
 
 func (c *Client) mint(ctx context.Context, path string, spec any) (Token, error) {
-	body, err := json.Marshal(spec)
+	body, err := encode(spec)
 	if err != nil {
 		return Token{}, failure(Refused, err)
 	}

@@ -88,7 +88,7 @@ func (c *Client) Origins(ctx context.Context) ([]string, error) {
 }
 
 func (c *Client) configure(ctx context.Context, path string, spec, out any) error {
-	body, err := json.Marshal(spec)
+	body, err := encode(spec)
 	if err != nil {
 		return failure(Refused, err)
 	}
