@@ -8,6 +8,8 @@ type Status struct {
 	Proxy        string `json:"proxy"`
 	AtlasVersion uint64 `json:"atlas_version"`
 	Placement    string `json:"placement"`
+	// ClusterID is different in every cluster, and never changes.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// Run is different after each start of that proxy.
 	Run string `json:"run,omitempty"`
 	// Outage dates a recovery of the atlas at that proxy. Only a local status has it.

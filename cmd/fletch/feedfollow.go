@@ -60,7 +60,7 @@ PostgreSQL's password may be in $PGPASSWORD or ~/.pgpass.`,
 			return err
 		}
 		err = errors.Join(f.Run(ctx), f.To.Close())
-		if _, gap := errors.AsType[*client.GapError](err); gap {
+		if follow.IsGap(err) {
 			return hinted(err, "--on-gap snapshot starts again from all objects, and --on-gap continue goes on without those changes")
 		}
 		return err

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -35,19 +34,7 @@ func TestAnImportThatIsKilledGoesOn(t *testing.T) {
 	admin.types("get seat/0", 1, "")
 
 	command += " --skip-bad"
-	slow := exec.Command(binary, strings.Fields(command+" --rate 5")...)
-	slow.Env = append(os.Environ(), admin.env...)
-	check(t, slow.Start())
-	defer func() { _ = slow.Process.Kill() }()
-	eventually(t, func() error {
-		var state struct{ Done int }
-		if text, _ := os.ReadFile(path + ".progress"); json.Unmarshal(text, &state) != nil || state.Done < 2 {
-			return errors.New("the import does not advance")
-		}
-		return nil
-	})
-	check(t, slow.Process.Kill())
-	_ = slow.Wait()
+	killImport(t, admin.env, command, path)
 	admin.types("delete seat/0", 0, "") // which shows that the rows before are not read again
 	admin.types(command+" --replace", 1, "with other flags")
 	admin.types(command, 1, "line 601: seat/599 has another value, and keeps it")

@@ -1550,6 +1550,7 @@ components:
       required: [proxy, atlas_version, placement, complete, settled, atlas_leader, proxies, regions, shelves, hot, moves, modules]
       properties:
         proxy: {type: string, description: The proxy that answered.}
+        cluster_id: {type: string, description: "Is different in every cluster, and never changes."}
         run: {type: string, description: Is different after each start of that proxy.}
         outage: {type: string, description: "Dates a recovery of the atlas at that proxy. Only a local status has it."}
         atlas_version: {type: integer}

@@ -17,10 +17,14 @@ import (
 // Destination keeps pages, together with the cursor after the last.
 type Destination interface {
 	// Resume returns that cursor, or "" if there is none. It is called again after any failure.
+	// The cursor is good even with ErrIncomplete, and a Keep after that accepts the loss.
 	Resume(ctx context.Context) (cursor string, err error)
 	Keep(ctx context.Context, step Step) error
 	Close() error
 }
+
+// ErrIncomplete says that somebody has removed part of what a destination had kept. It counts as a gap.
+var ErrIncomplete = errors.New("has lost rows that its follower had put there")
 
 // Step is a page, and what it means for the snapshot that a destination may be loading.
 type Step struct {
@@ -64,10 +68,9 @@ const retryEvery = time.Second
 func (f *Follower) Run(ctx context.Context) error {
 	for fresh := false; ctx.Err() == nil; {
 		err := f.follow(ctx, &fresh)
-		_, gap := errors.AsType[*client.GapError](err)
-		switch refusal, _ := errors.AsType[*client.Error](err); {
+		switch refused, _ := errors.AsType[*client.Error](err); {
 		case ctx.Err() != nil:
-		case gap && f.OnGap == Resnapshot, refusal != nil && refusal.Code == "snapshot_expired":
+		case IsGap(err) && f.OnGap == Resnapshot, refused != nil && refused.Code == "snapshot_expired":
 			f.Note("%v; taking a new snapshot", err)
 			fresh = true
 		case !passes(err) || f.UntilCaughtUp:
@@ -86,6 +89,12 @@ func (f *Follower) Run(ctx context.Context) error {
 	return nil
 }
 
+// IsGap reports whether an error is one to which a GapRule applies.
+func IsGap(err error) bool {
+	_, inFeed := errors.AsType[*client.GapError](err)
+	return inFeed || errors.Is(err, ErrIncomplete)
+}
+
 func passes(err error) bool {
 	if e, fromCluster := errors.AsType[*client.Error](err); fromCluster {
 		return e.Status == 0 || e.Status == http.StatusRequestTimeout || e.Status >= http.StatusTooManyRequests
@@ -97,7 +106,12 @@ func passes(err error) bool {
 // follow copies until something fails. While fresh is set, it starts from a new snapshot and not from the destination's cursor.
 func (f *Follower) follow(ctx context.Context, fresh *bool) (err error) {
 	read := f.Read
-	if read.Cursor, err = f.To.Resume(ctx); err != nil {
+	read.Cursor, err = f.To.Resume(ctx)
+	switch incomplete := errors.Is(err, ErrIncomplete); {
+	case incomplete && *fresh:
+	case incomplete && f.OnGap == Continue:
+		f.Note("%v; going on", err)
+	case err != nil:
 		return err
 	}
 	if *fresh {

@@ -1,7 +1,7 @@
 package follow
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +31,11 @@ type linesState struct {
 	InSnapshot bool   `json:"in_snapshot"`
 	// Bytes is the length of the file at that cursor.
 	Bytes int64 `json:"bytes"`
+	// Head is how the file begins, by which it is told from any other. It is saved before it is written.
+	Head []byte `json:"head,omitempty"`
 }
+
+const headBytes = 256
 
 // ToPipe writes a page and then saves its cursor, if it is told where. So after a crash that page may come again.
 // Source says in any words which changes these are, and must be the same in each run.
@@ -55,7 +59,7 @@ func checkSource(destination, has, wanted string) error {
 
 // ToFile has each line exactly once, since it cuts off whatever was written after the last cursor.
 func ToFile(path, statePath, source string) (*Lines, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -79,14 +83,32 @@ func (l *Lines) Resume(context.Context) (string, error) {
 	case err != nil:
 		return "", err
 	case info.Size() == 0: // the last file has been moved away
-		l.state.Bytes = 0
+		l.state.Bytes, l.state.Head = 0, nil
 		return l.state.Cursor, statefile.Write(l.statePath, l.state)
 	case l.state.Cursor == "" && !statefile.Exists(l.statePath):
 		return "", fmt.Errorf("%s is not empty, and there is no cursor for it in %s", l.file.Name(), l.statePath)
 	case info.Size() < l.state.Bytes:
 		return "", fmt.Errorf("%s is shorter than %s says", l.file.Name(), l.statePath)
 	}
+	if err := l.checkHead(); err != nil {
+		return "", err
+	}
 	return l.state.Cursor, l.file.Truncate(l.state.Bytes)
+}
+
+// checkHead refuses a file that is not the one to which the cursor belongs.
+func (l *Lines) checkHead() error {
+	head, err := io.ReadAll(io.NewSectionReader(l.file, 0, headBytes))
+	if err != nil {
+		return err
+	}
+	if l.state.Head == nil { // the followers of 4fe11fcb saved none
+		l.state.Head = head[:min(int64(len(head)), l.state.Bytes)]
+	}
+	if common := min(len(head), len(l.state.Head)); common == 0 || !bytes.Equal(head[:common], l.state.Head[:common]) {
+		return fmt.Errorf("%s is not the file whose cursor is in %s: move it away, or name another", l.file.Name(), l.statePath)
+	}
+	return nil
 }
 
 // Keep implements Destination.
@@ -121,14 +143,21 @@ func (l *Lines) write(step *Step) error {
 	for i := range step.Changes {
 		lines = append(lines, &step.Changes[i])
 	}
-	out := bufio.NewWriterSize(l.out, 256<<10)
-	encoder := jsontext.NewEncoder(out, jsonl.Verbatim)
+	var text bytes.Buffer
+	encoder := jsontext.NewEncoder(&text, jsonl.Verbatim)
 	for _, line := range lines {
 		if err := json.MarshalEncode(encoder, line); err != nil {
 			return err
 		}
 	}
-	return out.Flush()
+	if l.file != nil && l.state.Bytes == 0 && text.Len() > 0 {
+		l.state.Head = bytes.Clone(text.Bytes()[:min(text.Len(), headBytes)])
+		if err := statefile.Write(l.statePath, l.state); err != nil {
+			return err
+		}
+	}
+	_, err := text.WriteTo(l.out)
+	return err
 }
 
 // Close implements Destination.

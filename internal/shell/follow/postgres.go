@@ -17,7 +17,7 @@ import (
 
 // Table is a Destination that keeps a table in PostgreSQL equal to the feed's objects. Three more are named after it:
 //
-//   - T_cursor has one row, which changes in the same transaction as the rest.
+//   - T_cursor has one row, which changes in the same transaction as the rest. It shows that the tables are a follower's: see claim.
 //   - T_deleted has the versions of recent deletes, since an earlier write to such a key may still come, from another shelf.
 //   - T_loading has a snapshot until that is whole, and replaces the table's rows in one transaction.
 //
@@ -33,6 +33,8 @@ type Table struct {
 	connected  bool // ever
 	cursor     string
 	inSnapshot bool
+	whole      bool   // false from the discovery that rows are gone until the next step
+	storage    string // as storageOfTables was when the rows were counted
 	forgot     time.Time
 }
 
@@ -58,18 +60,11 @@ func (t *Table) sql(statement string) string {
 }
 
 const (
-	createTables = `
-CREATE TABLE IF NOT EXISTS T (key text COLLATE "C" PRIMARY KEY, version bigint NOT NULL, value json NOT NULL);
-CREATE TABLE IF NOT EXISTS T_loading (key text COLLATE "C" NOT NULL, version bigint NOT NULL, value json NOT NULL);
-CREATE TABLE IF NOT EXISTS T_deleted (key text COLLATE "C" PRIMARY KEY, version bigint NOT NULL, at timestamptz NOT NULL DEFAULT now());
-CREATE TABLE IF NOT EXISTS T_cursor (only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
-  source text NOT NULL, cursor text NOT NULL DEFAULT '', in_snapshot boolean NOT NULL DEFAULT false, caught_up_at timestamptz)`
-
-	claimTable = `INSERT INTO T_cursor (source) SELECT $1 WHERE NOT EXISTS (SELECT FROM T) ON CONFLICT DO NOTHING`
-
 	moveCursor = `UPDATE T_cursor SET cursor = $2, in_snapshot = $3, caught_up_at = CASE WHEN $4 THEN now() ELSE caught_up_at END WHERE cursor = $1`
 
-	loadObjects = `INSERT INTO T_loading SELECT key, version, value::json FROM unnest($1::text[], $2::bigint[], $3::text[]) AS c (key, version, value)`
+	loadObjects = `
+WITH counted AS (UPDATE T_cursor SET objects = objects + cardinality($1::text[]))
+INSERT INTO T_loading SELECT key, version, value::json FROM unnest($1::text[], $2::bigint[], $3::text[]) AS c (key, version, value)`
 
 	endSnapshot = `
 ANALYZE T_loading;
@@ -85,10 +80,13 @@ WITH c AS (
   SELECT * FROM unnest($1::text[], $2::bigint[], $3::text[]) AS c (key, version, value)
   WHERE NOT EXISTS (SELECT FROM T_deleted AS d WHERE d.key = c.key AND d.version >= c.version)
 ), deleted AS (
-  DELETE FROM T AS t USING c WHERE c.value IS NULL AND t.key = c.key AND t.version < c.version
+  DELETE FROM T AS t USING c WHERE c.value IS NULL AND t.key = c.key AND t.version < c.version RETURNING 1
 ), remembered AS (
   INSERT INTO T_deleted (key, version) SELECT key, version FROM c WHERE value IS NULL
   ON CONFLICT (key) DO UPDATE SET version = excluded.version, at = now()
+), counted AS (
+  UPDATE T_cursor SET objects = objects - (SELECT count(*) FROM deleted)
+    + (SELECT count(*) FROM c WHERE c.value IS NOT NULL AND NOT EXISTS (SELECT FROM T AS t WHERE t.key = c.key))
 )
 INSERT INTO T AS t (key, version, value) SELECT key, version, value::json FROM c WHERE value IS NOT NULL
   ON CONFLICT (key) DO UPDATE SET version = excluded.version, value = excluded.value WHERE t.version < excluded.version`
@@ -103,59 +101,63 @@ func (t *Table) Resume(ctx context.Context) (_ string, err error) {
 		return "", t.judge(err)
 	}
 	t.connected = true
-	var source string
-	err = pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, t.sql(createTables)); err != nil {
-			return err
-		}
-		if _, err := tx.Exec(ctx, t.sql(claimTable), t.source); err != nil {
-			return err
-		}
-		// The lock waits for the commit of a follower that has just been killed.
-		return tx.QueryRow(ctx, t.sql(`SELECT source, cursor, in_snapshot FROM T_cursor FOR UPDATE`)).Scan(&source, &t.cursor, &t.inSnapshot)
-	})
-	if errors.Is(err, pgx.ErrNoRows) {
-		return "", fmt.Errorf("the table %s has rows that no follower has put there: choose another, or empty it", t.name)
-	} else if err != nil {
+	err = pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error { return t.claim(ctx, tx) })
+	if err != nil {
 		return "", t.judge(err)
 	}
-	return t.cursor, checkSource("the table "+t.name, source, t.source)
+	if !t.whole {
+		return t.cursor, fmt.Errorf("the table %s %w", t.name, ErrIncomplete)
+	}
+	return t.cursor, nil
 }
+
+// refusal marks an error of the follower's own, which no new connection cures.
+type refusal struct{ error }
 
 // judge marks the errors that a new connection may cure: those of the network, and of the classes
 // connection exception, transaction rollback, insufficient resources and operator intervention.
+// A server that has become read-only is one that a failover has left behind.
 func (t *Table) judge(err error) error {
+	const readOnly = "25006"
+	if _, final := errors.AsType[refusal](err); final {
+		return err
+	}
 	said, byServer := errors.AsType[*pgconn.PgError](err)
 	err = fmt.Errorf("PostgreSQL: %w", err)
-	if t.connected && (!byServer || slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2])) {
+	if t.connected && (!byServer || said.Code == readOnly || slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2])) {
 		return Passing{err}
 	}
 	return err
 }
 
-var errOvertaken = errors.New("another follower is writing to this table")
+var errOvertaken = refusal{errors.New("another follower is writing to this table")}
 
 // Keep implements Destination.
 func (t *Table) Keep(ctx context.Context, step Step) error {
-	err := pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error {
-		moved, err := tx.Exec(ctx, t.sql(moveCursor), t.cursor, step.Cursor, step.Snapshot, step.CaughtUp)
-		if err == nil && moved.RowsAffected() == 0 {
-			return errOvertaken
-		}
-		for _, s := range t.statements(&step) {
-			if err == nil {
-				_, err = tx.Exec(ctx, t.sql(s.text), s.args...)
-			}
-		}
-		return err
-	})
-	if errors.Is(err, errOvertaken) {
-		return err
-	} else if err != nil {
+	err := pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error { return t.keep(ctx, tx, &step) })
+	if err != nil {
 		return t.judge(err)
 	}
-	t.cursor, t.inSnapshot = step.Cursor, step.Snapshot
+	t.cursor, t.inSnapshot, t.whole = step.Cursor, step.Snapshot, true
 	return nil
+}
+
+func (t *Table) keep(ctx context.Context, tx pgx.Tx, step *Step) error {
+	if err := t.checkStorage(ctx, tx); err != nil {
+		return err
+	}
+	moved, err := tx.Exec(ctx, t.sql(moveCursor), t.cursor, step.Cursor, step.Snapshot, step.CaughtUp)
+	if err != nil {
+		return err
+	} else if moved.RowsAffected() == 0 {
+		return errOvertaken
+	}
+	for _, s := range t.statements(step) {
+		if _, err := tx.Exec(ctx, t.sql(s.text), s.args...); err != nil {
+			return err
+		}
+	}
+	return tx.QueryRow(ctx, t.sql(storageOfTables)).Scan(&t.storage) // a snapshot's steps truncate
 }
 
 type statement struct {
@@ -164,10 +166,13 @@ type statement struct {
 }
 
 func (t *Table) statements(step *Step) (all []statement) {
-	if step.BeginsSnapshot {
-		all = append(all, statement{text: `TRUNCATE T_loading`})
-	} else if t.inSnapshot && !step.Snapshot {
-		all = append(all, statement{text: endSnapshot})
+	switch {
+	case step.BeginsSnapshot:
+		all = append(all, statement{text: `TRUNCATE T_loading`}, statement{text: recount})
+	case t.inSnapshot && !step.Snapshot:
+		all = append(all, statement{text: endSnapshot}, statement{text: recount})
+	case !t.whole: // the follower has been told to go on without the rows
+		all = append(all, statement{text: recount})
 	}
 	if len(step.Changes) > 0 && step.Snapshot {
 		all = append(all, statement{loadObjects, columns(step.Changes)})

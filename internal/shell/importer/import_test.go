@@ -18,7 +18,11 @@ func TestAnImportThatIsInterruptedAmidRefusalsSaysSo(t *testing.T) {
 	defer interrupt(nil)
 	signal := errors.New("a signal")
 	var attempts atomic.Int32
-	full := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	full := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" {
+			_, _ = w.Write([]byte(`{"cluster_id":"a"}`))
+			return
+		}
 		if attempts.Add(1) == 3 {
 			interrupt(signal)
 		}

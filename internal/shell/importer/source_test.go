@@ -100,3 +100,21 @@ func TestLinesOfJSON(t *testing.T) {
 		}
 	})
 }
+
+func TestStrayQuotesMergeNoRows(t *testing.T) {
+	for _, separator := range []string{"\t", "|"} {
+		for text, want := range map[string]string{
+			"id,title,price\n1,\"Live,5\n2,Poster,6\n3,Vinyl 12\",7\n4,Cap,8": "a quote opens a cell that runs on",
+			"id,price,title\n1,5,\"Live\n2,7,Vinyl 12\"":                      "a quote opens a cell that runs on",
+			"id,title,price\n1,\"Two\nlines\",5":                              `"title":"Two\nlines","price":"5"`,
+		} {
+			path := filepath.Join(t.TempDir(), "goods.tsv")
+			if err := os.WriteFile(path, []byte(strings.ReplaceAll(text, ",", separator)), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if got := describe(Source{Path: path, Key: "goods/{id}"}); !strings.Contains(got, want) {
+				t.Errorf("%q with %q gives\n%s", text, separator, got)
+			}
+		}
+	}
+}

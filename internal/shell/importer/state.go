@@ -16,7 +16,9 @@ type state struct {
 	Job  string `json:"job"`
 	Done int    `json:"done"`
 	Counts
-	// Last shows whether a cluster is the one that has had these rows.
+	// Cluster is the ID of the one that has had these rows.
+	Cluster string `json:"cluster,omitempty"`
+	// Last stands in for that where this file or the proxy is of 4fe11fcb, which has no such IDs.
 	Last witness `json:"last"`
 
 	path    string         // "" if it is not saved
@@ -43,14 +45,30 @@ func resume(ctx context.Context, c *client.Client, path, job string) (*state, er
 	if s.Job != job {
 		return nil, fmt.Errorf("%s is from an import of other rows, or with other flags: delete it to start from the first row", path)
 	}
-	if s.Done > 0 {
-		if o, err := c.Get(ctx, s.Last.Key); err != nil {
-			return nil, err
-		} else if o.Version < s.Last.Version {
-			return nil, fmt.Errorf("%s says that %s is imported, and this cluster lacks it: delete that file to start from the first row", path, s.Last.Key)
-		}
+	cluster, err := whenThereIsRoom(ctx, func() (string, error) { return c.ClusterID(ctx) })
+	if err == nil && s.Done > 0 {
+		err = s.checkCluster(ctx, c, cluster)
 	}
+	if err != nil {
+		return nil, err
+	}
+	s.Cluster = cluster
 	return s, s.save()
+}
+
+func (s *state) checkCluster(ctx context.Context, c *client.Client, cluster string) error {
+	if s.Cluster != "" && cluster != "" {
+		if s.Cluster != cluster {
+			return fmt.Errorf("%s is from an import into another cluster: name another --progress-file to start from the first row", s.path)
+		}
+		return nil
+	}
+	o, err := c.Get(ctx, s.Last.Key)
+	if err == nil && o.Version < s.Last.Version {
+		return fmt.Errorf("%s says that %s is imported, and this cluster lacks it. If that key has been deleted, write it again until the import has gone on. "+
+			"If this is another cluster, name another --progress-file", s.path, s.Last.Key)
+	}
+	return err
 }
 
 func (s *state) finish(number int, r result) error {

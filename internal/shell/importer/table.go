@@ -59,6 +59,10 @@ func (s *Source) readTable(text *bufio.Reader, do func(Row) error) error {
 			return nil
 		} else if err != nil {
 			return err
+		} else if i := slices.IndexFunc(cells, t.mayBeRows); i >= 0 {
+			line, _ := records.FieldPos(i)
+			return fmt.Errorf("line %d: a quote opens a cell that runs on over what look like other rows: "+
+				"if it is part of the text, double it and put quotes around its cell, or else save the file with commas", line+t.headerLine-1)
 		} else if cells = trimmed(cells); t.isFiller(cells) {
 			continue
 		} else {
@@ -70,6 +74,16 @@ func (s *Source) readTable(text *bufio.Reader, do func(Row) error) error {
 			return err
 		}
 	}
+}
+
+// mayBeRows reports whether a quoted cell could as well be rows between two stray quotes. Spreadsheets quote
+// their cells whatever the separator, but many programs choose tabs or bars so that they need not.
+func (t *table) mayBeRows(cell string) bool {
+	named := len(t.columns)
+	for t.columns[named-1] == "" { // a row may end before those without a name
+		named--
+	}
+	return strings.ContainsRune("\t|", t.separator) && strings.Contains(cell, "\n") && strings.Count(cell, string(t.separator)) >= named-1
 }
 
 func newCSV(text io.Reader, separator rune) *csv.Reader {

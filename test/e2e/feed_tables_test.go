@@ -1,0 +1,106 @@
+//go:build slow
+
+package e2e
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/shell/follow"
+)
+
+func psql(t *testing.T, url, statements string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), "psql", url, "-Atqc", statements).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v: %s", statements, err, output)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+func expectRows(t *testing.T, url, table string, want int) {
+	t.Helper()
+	if got := psql(t, url, "SELECT count(*) FROM "+table); got != fmt.Sprint(want) {
+		t.Errorf("%s has %s rows, and not %d", table, got, want)
+	}
+}
+
+// threeOrders returns a command that follows them into the table whose name comes after it.
+func threeOrders(t *testing.T) (c *cluster, url, command string) {
+	c, url = start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true}), postgres(t)
+	c.admin().types("feed create orders --prefix order/", 0, "")
+	c.admin().types("txn --put order/1=1 --put order/2=2 --put order/3=3", 0, "")
+	return c, url, "feed follow orders --until-caught-up --to " + url + " --table "
+}
+
+func TestAFollowerLeavesOthersTablesAlone(t *testing.T) {
+	t.Parallel()
+	c, url, command := threeOrders(t)
+	for table, columns := range map[string]string{
+		"a_deleted": "key text, at timestamptz",
+		"b_deleted": "key text PRIMARY KEY, version bigint, at timestamptz",
+		"c_loading": "key text, version bigint, value json",
+		"d_cursor":  "source text, cursor text",
+	} {
+		psql(t, url, fmt.Sprintf("CREATE TABLE %s (%s); INSERT INTO %[1]s VALUES ('mine')", table, columns))
+		c.admin().types(command+table[:1], 1, table)
+		expectRows(t, url, table, 1)
+	}
+	expectRows(t, url, "pg_tables WHERE schemaname = 'public'", 4)
+
+	c.admin().types(command+"orders", 0, "")
+	psql(t, url, "INSERT INTO orders VALUES ('mine', 1, '1')")
+	c.admin().types(command+"orders", 1, "no follower has put there")
+	expectRows(t, url, "orders", 4)
+}
+
+func TestATableThatHasLostRowsIsAGap(t *testing.T) {
+	t.Parallel()
+	c, url, command := threeOrders(t)
+	admin := c.admin()
+	command += "orders"
+	admin.types(command, 0, "")
+	const asOfTheSecondRelease = "ALTER TABLE orders_cursor DROP objects, DROP whole;"
+	for _, loss := range []string{"DROP TABLE orders", "TRUNCATE orders", "DELETE FROM orders WHERE key = 'order/1'", "DROP TABLE orders_deleted", asOfTheSecondRelease + "DROP TABLE orders"} {
+		psql(t, url, loss)
+		admin.types(command+" --on-gap stop", 1, "has lost rows")
+		expectRows(t, url, "orders_cursor WHERE caught_up_at IS NULL", 1)
+		admin.types(command, 0, "")
+		expectRows(t, url, "orders", 3)
+	}
+	for i, harmless := range []string{"VACUUM FULL orders", asOfTheSecondRelease, "CREATE INDEX ON orders (version)"} {
+		psql(t, url, harmless)
+		admin.types(fmt.Sprintf("txn --delete order/%d --put order/%d=0 --put order/%d=0", i+1, i+3, i+4), 0, "")
+		admin.types(command+" --on-gap stop", 0, "")
+		expectRows(t, url, "orders", 3)
+	}
+	psql(t, url, "TRUNCATE orders")
+	admin.types(command+" --on-gap continue", 0, "")
+	admin.types(command+" --on-gap stop", 0, "")
+	expectRows(t, url, "orders", 0)
+}
+
+func TestARunningFollowerNoticesThatItsTableIsEmptied(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	table, err := follow.ToPostgres(url, "orders", "the test", time.Hour)
+	check(t, err)
+	defer func() { _ = table.Close() }()
+	_, err = table.Resume(t.Context())
+	check(t, err)
+	keep := func(key string) error {
+		return table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: key, Changes: []client.FeedChange{{Key: key, Version: 1, Value: []byte("1")}}}})
+	}
+	check(t, keep("a"))
+	psql(t, url, "VACUUM FULL orders")
+	check(t, keep("b"))
+	psql(t, url, "TRUNCATE orders")
+	if err := keep("c"); err == nil {
+		t.Error("the follower goes on with an empty table")
+	}
+}
