@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "cc7a04f536ec99fe"
+const goldenDigest = "5f798177b7252e89"
