@@ -16,6 +16,7 @@ func advancePast(p *plan, wall, past object.Millis) {
 	}
 	elapsed := max(past-was, 0)
 	p.next.Past = max(was, min(wall, was+elapsed+elapsed/4))
+	dropExpiredTokens(p.next)
 	if p.next.Past-was > pastEvery {
 		p.amended = true
 	}
