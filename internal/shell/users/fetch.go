@@ -70,7 +70,6 @@ func get(ctx context.Context, address string) ([]byte, error) {
 
 // FetchKeys is ReadKeys for the JWK set at a URL, or that the OpenID configuration at a URL names.
 // If some keys are known already, it leaves out the new ones for which there is no room, and does not refuse the set.
-// An empty list is an error: that is far more likely to be an issuer's fault than its wish to shut out every user.
 func FetchKeys(ctx context.Context, address string, known []byte) (KeySet, error) {
 	if strings.HasSuffix(address, configurationPath) {
 		found, err := fetchConfiguration(ctx, address)
@@ -82,9 +81,6 @@ func FetchKeys(ctx context.Context, address string, known []byte) (KeySet, error
 	set, err := get(ctx, address)
 	if err != nil {
 		return KeySet{}, err
-	}
-	if listed, err := listKeys(set); err == nil && len(listed) == 0 {
-		return KeySet{}, errors.New("the JWK set is empty")
 	}
 	return chooseKeys(set, known)
 }

@@ -37,8 +37,12 @@ func published(k *standin.Key, changes members) members {
 
 // fetch has the cluster fetch a JWK set, as the atlas's leader does.
 func (c *cluster) fetch(keys ...any) (result string) {
+	return c.fetchDocument(members{"keys": append([]any{}, keys...)})
+}
+
+func (c *cluster) fetchDocument(document any) (result string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(members{"keys": append([]any{}, keys...)})
+		_ = json.NewEncoder(w).Encode(document)
 	}))
 	defer server.Close()
 	next := c.Atlas().Edit()
@@ -130,13 +134,25 @@ func TestAWithdrawnKeyEndsThoughItsSuccessorCannotBeUsed(t *testing.T) {
 	}
 }
 
-func TestAnEmptyListOfKeysCountsAsAnIssuerThatIsDown(t *testing.T) {
+func TestAnyDocumentOfKeysEndsThoseThatItLacks(t *testing.T) {
 	k := must(standin.NewKey("EdDSA"))
-	c := newCluster(t, 1<<20, k)
-	if result := c.fetch(); result != "failed" {
-		t.Errorf("the fetch counts as %q", result)
+	for name, c := range map[string]struct {
+		document any
+		ends     bool
+	}{
+		"an empty list":            {members{"keys": []any{}}, true},
+		"a null for an empty list": {members{"keys": nil}, true},
+		"another key by itself":    {must(standin.NewKey("ES256")).Public(), true},
+		"the same key by itself":   {k.Public(), false},
+		"a gateway's error":        {members{"error": "try again"}, false},
+		"a page":                   {"<html>", false},
+	} {
+		cluster := newCluster(t, 1<<20, k)
+		identity := cluster.expect(name+": before", token(k, nil), "")
+		if result := cluster.fetchDocument(c.document); cluster.Vouches(identity) == c.ends {
+			t.Errorf("%s: the fetch counts as %q, and the known key holds: %v", name, result, c.ends)
+		}
 	}
-	c.expect("a known key", token(k, nil), "")
 }
 
 func TestEveryKeyThatATokenMayMeanIsTried(t *testing.T) {

@@ -67,12 +67,16 @@ func chooseKeys(set, known []byte) (chosen KeySet, err error) {
 	return chosen, nil
 }
 
-func listKeys(set []byte) ([]json.RawMessage, error) {
-	var raw struct{ Keys []json.RawMessage }
-	if err := json.Unmarshal(set, &raw); err != nil || raw.Keys == nil {
+// listKeys also takes one key by itself, and the null that many languages make of an empty list. Both say which keys an issuer has withdrawn.
+func listKeys(set []byte) (listed []json.RawMessage, err error) {
+	var raw struct{ Keys, Kty json.RawMessage }
+	if err = json.Unmarshal(set, &raw); err == nil && raw.Keys == nil && raw.Kty != nil {
+		return []json.RawMessage{set}, nil
+	}
+	if err != nil || json.Unmarshal(raw.Keys, &listed) != nil {
 		return nil, errors.New(`this is not a JWK set, which is like {"keys": [...]}`)
 	}
-	return raw.Keys, nil
+	return listed, nil
 }
 
 // sortOut returns the usable keys as they are stored, and reasons for the others.
