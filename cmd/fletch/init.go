@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -27,8 +28,8 @@ type initResult struct {
 	URL        string `json:"url"`
 	PeerAddr   string `json:"peer_addr"`
 	Authority  string `json:"ca_file"`
-	AdminToken string `json:"admin_token"`
-	JoinToken  string `json:"join_token"`
+	AdminToken string `json:"admin_token,omitempty"`
+	JoinToken  string `json:"join_token,omitempty"`
 }
 
 func newInit() *cobra.Command {
@@ -37,6 +38,7 @@ func newInit() *cobra.Command {
 		settings = atlas.DefaultSettings()
 		joinFor  time.Duration
 		asJSON   bool
+		noTokens bool
 	)
 	cmd := &cobra.Command{
 		Use:     "init",
@@ -55,6 +57,9 @@ confirm-disk. The cluster takes writes as soon as it has proxies in three region
 			if err != nil {
 				return err
 			}
+			if noTokens {
+				f.AdminToken, f.JoinToken = "", ""
+			}
 			if asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(f)
 			}
@@ -64,6 +69,7 @@ confirm-disk. The cluster takes writes as soon as it has proxies in three region
 	o.addProxyFlags(cmd.Flags())
 	addSettingsFlags(cmd.Flags(), &settings)
 	cmd.Flags().DurationVar(&joinFor, "join-token-ttl", 24*time.Hour, "how long the join token lasts")
+	cmd.Flags().BoolVar(&noTokens, "no-tokens", false, "print no token, for where the output is logged; fletch token recover then makes one")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -91,7 +97,11 @@ func (f *initResult) explain(w io.Writer, plain bool) error {
 	if plain {
 		more = " --plain-http"
 	}
-	_, err := fmt.Fprintf(w, `Created a cluster in %[1]s. Its tokens are shown only now.
+	tokens := "Its tokens are shown only now."
+	if f.AdminToken == "" {
+		tokens = "Once it runs, get tokens with `fletch token recover` and `fletch join-token`."
+	}
+	_, err := fmt.Fprintf(w, `Created a cluster in %[1]s. %[9]s
 
 Start this proxy:
   fletch serve --data %[1]s%[7]s
@@ -107,7 +117,7 @@ Use it:
   export FLETCH_URL=%[4]s FLETCH_CA=%[5]s
   export FLETCH_TOKEN=%[6]s
   fletch status
-`, f.Data, f.PeerAddr, f.JoinToken, f.URL, f.Authority, f.AdminToken, more, f.Name)
+`, f.Data, f.PeerAddr, cmp.Or(f.JoinToken, "JOIN_TOKEN"), f.URL, f.Authority, cmp.Or(f.AdminToken, "ADMIN_TOKEN"), more, f.Name, tokens)
 	return err
 }
 

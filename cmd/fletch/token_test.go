@@ -3,6 +3,7 @@ package main
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -17,5 +18,18 @@ func TestASecretIsNeverCalledRevoked(t *testing.T) {
 	defer server.Close()
 	for _, secret := range []string{service, service + "\n", join} {
 		expectRun(t, "", []string{"token", "revoke", secret, "--if-exists", "--url", server.URL}, 1, "a token's secret")
+	}
+}
+
+func TestInitCanKeepItsTokensOutOfALog(t *testing.T) {
+	for _, asJSON := range []string{"--json=false", "--json"} {
+		var out strings.Builder
+		root := newRoot()
+		root.SetArgs([]string{"init", "--no-tokens", asJSON, "--data", t.TempDir(), "--name", "a-1", "--region", "a", "--advertise-addr", "localhost:7200"})
+		root.SetOut(&out)
+		root.SetErr(&out)
+		if err := root.ExecuteContext(t.Context()); err != nil || out.Len() == 0 || pki.HasSecret(out.String()) {
+			t.Errorf("it ends with %v, and prints %s", err, &out)
+		}
 	}
 }

@@ -1,5 +1,5 @@
 # Creates the cluster on the volume of the pod fletch-0. Apply it once, in one region, before fletch.yaml.
-# The pod's log has the admin token: read it, and delete the pod.
+# Delete the pod once it has completed. It prints no token, since a pod's log may be collected.
 # Once fletch-0 runs, it waits for `fletch confirm-disk`: see docs/installing.md.
 apiVersion: v1
 kind: PersistentVolumeClaim
@@ -28,6 +28,7 @@ spec:
       image: fletch:0.1.0
       args:
         - init
+        - --no-tokens
         - --data=/var/lib/fletch/data
         - --name=$(REGION)-0
         - --region=$(REGION)

@@ -36,8 +36,8 @@ func TestADeployWithATypoIsSeenAndRolledBack(t *testing.T) {
 		}
 		return nil
 	})
-	if logs := c.logs(); !strings.Contains(logs, "a procedure is failing") || !strings.Contains(logs, "no .valu field") {
-		t.Error("no log has the error")
+	if logs := c.logs(); !strings.Contains(logs, "a procedure is failing") || !strings.Contains(logs, "sale.star:2") || strings.Contains(logs, "no .valu field") {
+		t.Error("no log has the error's line, or one has its message")
 	}
 	if !strings.Contains(c.metrics(), `fletch_procedure_calls_total{outcome="error",procedure="sale.hold"} `) {
 		t.Error("no proxy counts the errors")

@@ -66,5 +66,8 @@ func TestTheManifestsFitKubernetesAndTheProgram(t *testing.T) {
 		mustRun(t, ".", append([]string{fletch}, append(expand(t, c, region), "--help")...)...)
 	}
 	// The first pod must be the proxy whose folder was prepared.
-	expect(t, strings.Join(expand(t, serve, region), " "), expand(t, create, region)[1:]...)
+	expect(t, strings.Join(expand(t, serve, region), " "), expand(t, create, region)[2:]...)
+	if create.Args[1] != "--no-tokens" {
+		t.Error("the admin token would be in the pod's log")
+	}
 }

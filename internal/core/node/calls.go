@@ -1,6 +1,8 @@
 package node
 
 import (
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -39,9 +41,9 @@ type callTally struct {
 	ProcedureStats
 	module string
 
-	// unlogged counts the errors since the last line of the log, and fault is the latest of them.
+	// unlogged counts the errors since the last line of the log, and place is where the latest arose.
 	unlogged  uint64
-	fault     string
+	place     string
 	nextLogAt time.Duration
 
 	// The recent calls are those of one version of the module, in this period and the last.
@@ -52,6 +54,9 @@ type callTally struct {
 
 type callCounts struct{ calls, errors uint64 }
 
+// placeOfFault finds the file and the line. The rest of an error may quote a value, which no erasure could get back from a log.
+var placeOfFault = regexp.MustCompile(`^[\w/.-]+\.star(:\d+)+`)
+
 // count adds a call that has run. Fault is empty unless it ended in an error.
 func (c *callTallies) count(call *object.Call, status object.Status, fault string) {
 	t := c.tally(procedureName{call.Module, call.Function})
@@ -61,7 +66,7 @@ func (c *callTallies) count(call *object.Call, status object.Status, fault strin
 		t.Errors++
 		t.current.errors++
 		t.unlogged++
-		t.fault = fault
+		t.place = strings.Clone(placeOfFault.FindString(fault))
 		c.logIfDue(t)
 	case status == object.Succeeded:
 		t.Succeeded++
@@ -84,7 +89,7 @@ func (c *callTallies) tally(name procedureName) *callTally {
 
 func (c *callTallies) logIfDue(t *callTally) {
 	if t.unlogged > 0 && c.env.Now >= t.nextLogAt {
-		c.env.Log.Error("a procedure is failing", "procedure", t.Name, "errors", t.unlogged, "latest", t.fault)
+		c.env.Log.Error("a procedure is failing", "procedure", t.Name, "errors", t.unlogged, "at", t.place)
 		t.unlogged = 0
 		t.nextLogAt = c.env.Now + logErrorsEvery
 	}

@@ -31,3 +31,18 @@ func TestAFloodOfErrorsMakesFewLinesThatCountThemAll(t *testing.T) {
 		t.Errorf("the log has\n%s", log.String())
 	}
 }
+
+func TestTheLogHasAnErrorsLineAndNoValue(t *testing.T) {
+	for fault, want := range map[string]string{
+		`shop.star:12:3: key "12 Rose Lane" not in dict`: "at=shop.star:12:3\n",
+		`the result has the key "12 Rose Lane": twice`:   `at=""`,
+	} {
+		var log strings.Builder
+		e := &env.Env{Now: uptime, View: &atlas.View{Atlas: &atlas.Atlas{}}, Log: slog.New(slog.NewTextHandler(&log, nil))}
+		c := callTallies{env: e, byName: map[procedureName]*callTally{}}
+		c.count(&object.Call{Module: "shop", Function: "hold"}, object.Rejected, fault)
+		if !strings.Contains(log.String(), want) || strings.Contains(log.String(), "Rose") {
+			t.Errorf("the log has %s", log.String())
+		}
+	}
+}
