@@ -23,6 +23,21 @@ its own replicas for any that are left.
 A proxy that was away has feed files with the values, and would serve them and give them to others. So it must find the erasure when it returns.
 Keeping each for as long as its feeds keep changes would put a week of customers' keys into every atlas.
 
+## A ledger of the erasures that are done
+"Every proxy has done it" is true only of the disks of that moment. An older copy of a disk brought values back ([bug 1040](bug-1040-old-disk-serves-erased-value.md)), and so did an older cut ([bug 1011](bug-1011-snapshot-serves-erased-value.md)).
+
+| Option | |
+|---|---|
+| Keep erasures in the atlas | It would be saved and sent with every change of the list |
+| The atlas has the ID of the last that has ended, and a disk that is behind drops its feeds | It needs a new format, and loses changes if several disks are old. And an old log makes its records again as it is replayed |
+| **Each proxy keeps a ledger, and masks what leaves** | Chosen. It works at cluster version 2, and loses no record |
+
+A proxy writes an erasure into its file `erasures` before it says that it has done it. When it starts, it asks all others how far their ledgers go, needs answers from most, and copies what it lacks from the longest.
+Those erasures are then done on its own files. The proxy that makes a page masks it, and the one that takes a gift masks that. So a keeper need not know whether its disk is old, which it could not before it has a current atlas.
+
+A cluster that has never erased anything pays nothing. In others, a start puts one question to every proxy, and that proxy's pages wait for the answers: 2 s if one is silent. Each page is decoded once more.
+A full ledger has 16,384 keys, about 1 MB with keys of usual length, and is written whole after each scrub for an erasure.
+
 ## Memory: not achieved without a restart
 The goal was that no running proxy has the value in its memory. It becomes unreachable, but Go does not zero what it frees, and buffers keep their last contents.
 

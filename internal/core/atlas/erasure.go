@@ -41,10 +41,18 @@ func (a *Atlas) erase(e Erasure, now object.Millis) error {
 			others = append(others, earlier)
 		}
 	}
-	if len(others) >= MaxErasures {
-		return fmt.Errorf("%d erasures are under way: wait for those, and remove any proxy that will not return", len(others))
+	if err := CheckErasures(len(others)); err != nil {
+		return err
 	}
 	a.Erasures = append(others, e)
+	return nil
+}
+
+// CheckErasures refuses an erasure if too many of other keys are under way.
+func CheckErasures(others int) error {
+	if others >= MaxErasures {
+		return fmt.Errorf("%d erasures are under way: wait for those, and remove any proxy that will not return", others)
+	}
 	return nil
 }
 

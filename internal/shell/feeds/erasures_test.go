@@ -3,6 +3,7 @@ package feeds
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -37,5 +38,21 @@ func TestAGiftFromAnOldDiskBringsNoErasedValue(t *testing.T) {
 	held := s.Answer(2, encode(nil, &changefeed.Question{Feed: 7, Wants: []changefeed.Want{{Shelf: 1, Bytes: 1000}}}))
 	if bytes.Contains(held, []byte("SECRET")) || !bytes.Contains(held, []byte("PLAIN")) {
 		t.Errorf("the store has %q", held)
+	}
+}
+
+var errBehind = errors.New("it may have missed an erasure")
+
+type behind struct{ masked }
+
+func (behind) MaskPage(context.Context, *changefeed.Page) error { return errBehind }
+
+func TestNoPageLeavesWithoutItsMask(t *testing.T) {
+	s := quietService()
+	s.Erasures = behind{}
+	release, err := s.largestPage(t.Context(), "reports", 0)
+	release()
+	if !errors.Is(err, errBehind) {
+		t.Errorf("the page ends with %v", err)
 	}
 }

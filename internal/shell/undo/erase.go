@@ -8,12 +8,17 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
 // Erase deletes a key, and begins the erasure of all the values that it has had.
 func Erase(ctx context.Context, c *client.Client, key string) (client.Erasure, error) {
 	// What would refuse the erasure must do so before the delete.
-	if _, err := c.Erasures(ctx); err != nil {
+	all, err := c.Erasures(ctx)
+	if err != nil {
+		return client.Erasure{}, err
+	}
+	if err := atlas.CheckErasures(len(slices.DeleteFunc(all.UnderWay, func(e client.Erasure) bool { return e.Key == key }))); err != nil {
 		return client.Erasure{}, err
 	}
 	was, err := c.Get(ctx, key) // and not by a transaction, whose receipt would have the value
