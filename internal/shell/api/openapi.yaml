@@ -1230,7 +1230,7 @@ components:
     Timing:
       name: Fletch-Timing
       in: header
-      description: Any value asks for a Server-Timing header, with travel, gather, commit, total and the holder.
+      description: Any value asks for a Server-Timing header, with travel, gather, commit, total and, for a service token, the holder.
       schema: {type: string}
     Direct:
       name: Fletch-Direct
@@ -1524,7 +1524,7 @@ components:
       required: [issuer, audiences]
       properties:
         issuer: {type: string, description: The iss of its tokens.}
-        audiences: {type: array, minItems: 1, items: {type: string}, description: A token's aud must have one of these.}
+        audiences: {type: array, minItems: 1, items: {type: string}, description: A token's aud must have one of these. If it has no aud then its client_id must be one.}
         jwks_url: {type: string, description: "Where its keys or its OpenID configuration are: https, or http on loopback. Without this or jwks, its OpenID configuration says where."}
         jwks: {type: object, description: A fixed JWK set.}
         namespace: {$ref: "#/components/schemas/Name"}
