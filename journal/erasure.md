@@ -35,8 +35,11 @@ Keeping each for as long as its feeds keep changes would put a week of customers
 A proxy writes an erasure into its file `erasures` before it says that it has done it. When it starts, it asks all others how far their ledgers go, needs answers from most, and copies what it lacks from the longest.
 Those erasures are then done on its own files. The proxy that makes a page masks it, and the one that takes a gift masks that. So a keeper need not know whether its disk is old, which it could not before it has a current atlas.
 
+We first masked by key and version alone. But the API takes any `through_version`, and one that was too high would have hidden the key's later values for good. Nobody knows an absent key's last version, so it cannot be refused.
+So an entry covers only the cuts from before it was done, and the changes that are dated before then. That leaves one way back for a value: an old disk, and clocks that had dated its write beyond the erasure's end.
+
 A cluster that has never erased anything pays nothing. In others, a start puts one question to every proxy, and that proxy's pages wait for the answers: 2 s if one is silent. Each page is decoded once more.
-A full ledger has 16,384 keys, about 1 MB with keys of usual length, and is written whole after each scrub for an erasure.
+A full ledger has 16,384 keys, about 2 MB with keys of usual length, and is written whole after each scrub for an erasure.
 
 ## Memory: not achieved without a restart
 The goal was that no running proxy has the value in its memory. It becomes unreachable, but Go does not zero what it frees, and buffers keep their last contents.

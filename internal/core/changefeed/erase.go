@@ -15,8 +15,8 @@ const (
 	rewriteName = "rewrite"
 )
 
-// eraser has the last version to erase of each key.
-type eraser map[string]object.Version
+// eraser has the erasures of each key.
+type eraser map[string][]atlas.Erasure
 
 // eraserOf is for the erasures after some ID that concern a feed.
 func eraserOf(a *atlas.Atlas, id, after atlas.Version) (e eraser) {
@@ -34,7 +34,16 @@ func eraserOf(a *atlas.Atlas, id, after atlas.Version) (e eraser) {
 }
 
 func (e eraser) add(erasure atlas.Erasure) {
-	e[string(erasure.Key)] = max(e[string(erasure.Key)], erasure.Through)
+	e[string(erasure.Key)] = append(e[string(erasure.Key)], erasure)
+}
+
+func (e eraser) covers(c *Change, at object.Millis) bool {
+	for _, erasure := range e[string(c.Key)] {
+		if c.Version <= erasure.Through && (erasure.Until == 0 || at <= erasure.Until) {
+			return true
+		}
+	}
+	return false
 }
 
 // apply returns a run with markers in the place of the values, and reports whether it had any.
@@ -43,7 +52,8 @@ func (e eraser) apply(r run) (_ run, changed bool) {
 		return r, false
 	}
 	untouched := 0
-	var records []byte                                              // most runs have nothing to erase, and are not copied
+	// Most runs have nothing to erase, and are not copied.
+	var records []byte
 	_ = Each(r.records, func(record *Record, encoded []byte) bool { // a store has encoded them
 		erased := e.eraseIn(record)
 		if erased && !changed {
@@ -68,7 +78,7 @@ func (e eraser) apply(r run) (_ run, changed bool) {
 
 func (e eraser) eraseIn(r *Record) (changed bool) {
 	for i := range r.Changes {
-		if c := &r.Changes[i]; c.Version <= e[string(c.Key)] && len(c.Value)+len(c.Replaced) > 0 {
+		if c := &r.Changes[i]; e.covers(c, r.At) && len(c.Value)+len(c.Replaced) > 0 {
 			*c = Change{Key: c.Key, Version: c.Version, Previous: c.Previous, Erased: !c.Deleted(), PreviousErased: c.Previous != 0}
 			changed = true
 		}

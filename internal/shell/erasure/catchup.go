@@ -126,11 +126,15 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 		}
 	}
 	l := s.ledger.Load()
-	if cut := page.Cursor.Snapshot; page.Snapshot && cut != nil && cut.Cut < l.Forgotten {
-		return changefeed.ErrExpired
+	mask := l.mask
+	if cut := page.Cursor.Snapshot; page.Snapshot {
+		if cut.Cut < l.Forgotten {
+			return changefeed.ErrExpired
+		}
+		mask = l.maskOfCut(cut.Cut)
 	}
 	for i, records := range page.Records {
-		page.Records[i] = l.mask.Apply(records)
+		page.Records[i] = mask.Apply(records)
 	}
 	return nil
 }
@@ -140,7 +144,7 @@ func (s *Service) finish(a *atlas.Atlas, through atlas.Version) error {
 	var entries []entry
 	for _, e := range a.Erasures {
 		if e.ID <= through {
-			entries = append(entries, entry{e.ID, e.Key, e.Through})
+			entries = append(entries, entry{ID: e.ID, Key: e.Key, Through: e.Through, DoneAt: max(s.Now(), e.At), DoneIn: a.Version})
 		}
 	}
 	next := s.ledger.Load().with(entries, 0)

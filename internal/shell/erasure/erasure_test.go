@@ -156,6 +156,26 @@ func TestAnErasureThatHasEndedStillHidesItsValues(t *testing.T) {
 	}
 }
 
+// The API takes any version, so an erasure may name some that the key has yet to reach.
+func TestAnErasureThatHasEndedHidesNoLaterValue(t *testing.T) {
+	c := newCluster(t)
+	c.erase("k")
+	for name, page := range map[string]*changefeed.Page{
+		"a change":   {Cursor: &changefeed.Cursor{}},
+		"a snapshot": {Snapshot: true, Cursor: &changefeed.Cursor{Snapshot: &changefeed.Snapshot{Cut: c.atlas.Version}}},
+	} {
+		r := changefeed.Record{Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}
+		if !page.Snapshot {
+			r.At = c.now + 1
+		}
+		record, _ := r.MarshalMsg(nil)
+		page.Records = [][]byte{record}
+		if err := c.proxies[0].service.MaskPage(t.Context(), page); err != nil || !bytes.Equal(page.Records[0], record) {
+			t.Errorf("%s has lost its value, with %v", name, err)
+		}
+	}
+}
+
 func TestADiskCatchesUpOnErasuresBeforeItsProxyMakesAPage(t *testing.T) {
 	for name, spoil := range map[string]func(old, newest []byte) []byte{
 		"an old copy": func(old, _ []byte) []byte { return old },
@@ -197,7 +217,7 @@ func TestASnapshotExpiresBeforeItsErasuresAreForgotten(t *testing.T) {
 	s := newCluster(t).proxies[0].service
 	var entries []entry
 	for i := range remembered + 1 {
-		entries = append(entries, entry{atlas.Version(2 + i), object.Key(fmt.Sprint(i)), 6})
+		entries = append(entries, entry{ID: atlas.Version(2 + i), Key: object.Key(fmt.Sprint(i)), Through: 6})
 	}
 	s.ledger.Store(s.ledger.Load().with(entries, 0))
 	if _, err := shows(t.Context(), s, "0"); !errors.Is(err, changefeed.ErrExpired) || len(s.ledger.Load().Entries) != remembered {
@@ -211,9 +231,9 @@ func TestTheLedgerAndTheQuestionsKeepTheirForm(t *testing.T) {
 	c.erase("k")
 	file, _ := os.ReadFile(c.proxies[0].file)
 	asked := question{After: new(atlas.Version), Ahead: map[int64]atlas.Version{7: 2}}.encode()
-	const want = `{"ledger":{"forgotten":0,"erasures":[{"id":2,"key":"k","through":6}],"done":2},"crc32":2014422333}
+	const want = `{"ledger":{"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":1000000300000,"done_in":2}],"done":2},"crc32":3294655591}
 erasures:{"after":0,"ahead":{"7":2}}
-{"last":2,"forgotten":0,"erasures":[{"id":2,"key":"k","through":6}]}`
+{"last":2,"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":1000000300000,"done_in":2}]}`
 	if got := fmt.Sprintf("%s%s\n%s", file, asked, c.proxies[0].service.Reply(asked[len(QuestionPrefix):])); got != want {
 		t.Errorf("they are\n%s", got)
 	}

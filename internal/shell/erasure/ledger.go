@@ -32,6 +32,9 @@ type entry struct {
 	ID      atlas.Version  `json:"id"`
 	Key     object.Key     `json:"key"`
 	Through object.Version `json:"through"`
+	// DoneAt and DoneIn are the time and the atlas at which some proxy had done it. It does not concern later changes and cuts.
+	DoneAt object.Millis `json:"done_at"`
+	DoneIn atlas.Version `json:"done_in"`
 }
 
 func (l *ledger) last() atlas.Version {
@@ -49,7 +52,7 @@ func after(entries []entry, id atlas.Version) []entry {
 func erasuresOf(entries []entry) []atlas.Erasure {
 	erasures := make([]atlas.Erasure, len(entries))
 	for i, e := range entries {
-		erasures[i] = atlas.Erasure{ID: e.ID, Key: e.Key, Through: e.Through}
+		erasures[i] = atlas.Erasure{ID: e.ID, Key: e.Key, Through: e.Through, Until: e.DoneAt}
 	}
 	return erasures
 }
@@ -66,6 +69,17 @@ func (l *ledger) with(entries []entry, forgotten atlas.Version) *ledger {
 	next.Entries = after(next.Entries, next.Forgotten)
 	next.mask = changefeed.NewMask(erasuresOf(next.Entries))
 	return next
+}
+
+// maskOfCut is for the objects of a snapshot, which have no dates.
+func (l *ledger) maskOfCut(cut atlas.Version) changefeed.Mask {
+	var since []entry
+	for _, e := range l.Entries {
+		if e.DoneIn >= cut {
+			since = append(since, e)
+		}
+	}
+	return changefeed.NewMask(erasuresOf(since))
 }
 
 // ledgerFile has a checksum, since a wrong digit would hide values that nobody has erased.

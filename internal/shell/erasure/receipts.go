@@ -10,7 +10,7 @@ import (
 )
 
 // wrongLead is how far ahead of the cluster's time only a wrong clock can have let a receipt be dated.
-const wrongLead = 2 * object.MaxLead
+const wrongLead = object.MaxLead + 5000
 
 // receiptWaits knows which receipts each erasure must outlast. It tells receipts apart by the seconds of their IDs.
 //
