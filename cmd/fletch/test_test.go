@@ -215,3 +215,11 @@ func TestLoadedFilesKeepTheirPathsAndLines(t *testing.T) {
 		expectLine(t, "try m.star f -r k", 0, `"Zoë"`)
 	})
 }
+
+func TestFletchsOwnSourceIsNoPartOfAProject(t *testing.T) {
+	inFolder(t, "x_test.star", "def test_x(t): pass", "fletch-src/y_test.star", "def test_y(t): fail()",
+		"fletch-src/go.mod", "module github.com/halden-market/fletch\r\n\r\ngo 1.26\r\n",
+		"own/go.mod", "module example.com/own\n", "own/z_test.star", "def test_z(t): pass")
+	expectLine(t, "test", 0, "2 passed, 0 failed")
+	expectLine(t, "test fletch-src", 1, "0 passed, 1 failed")
+}

@@ -29,6 +29,7 @@ type Clock func() time.Duration
 type timer struct {
 	clock       Clock // nil if only steps count
 	limit, used time.Duration
+	extra       time.Duration // beyond the limit, for reading objects
 	last        time.Duration // the clock's last reading
 }
 
@@ -49,4 +50,4 @@ func (t *timer) lap() {
 	t.last = now
 }
 
-func (t *timer) expired() bool { return t.used > t.limit }
+func (t *timer) expired() bool { return t.used > t.limit+t.extra }

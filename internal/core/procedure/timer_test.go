@@ -72,3 +72,17 @@ func TestAModuleThatIsSlowToCompileIsNotDeployed(t *testing.T) {
 		}
 	}
 }
+
+// On this machine a call's own steps just fit into its time, so those for reading must not come out of that.
+func TestReadingTheLargestValueHasTimeOfItsOwn(t *testing.T) {
+	largest := []object.Value{{JSON: []byte("[" + strings.Repeat("{},", object.MaxValueBytes/3-1) + "{}]"), Version: 1}}
+	op := &object.Operation{Keys: []object.Key{"a"}, Call: &object.Call{Function: "f"}}
+	module := mustCompile(t, define("return len(objects[0].value)"))
+	for slowdown, want := range map[time.Duration]object.Status{4: object.Succeeded, 100: object.Rejected} {
+		clock := ticking(func(int) time.Duration { return slowdown * lapSteps * StepTime })
+		effects, cost := module.RunWithin(object.Context{}, op, largest, clock, MaxTime)
+		if effects.Outcome.Status != want || cost.Time < MaxTime || cost.Time > 4*MaxTime+time.Millisecond {
+			t.Errorf("%d times slower, after %v: %.100s", slowdown, cost.Time, show(effects))
+		}
+	}
+}

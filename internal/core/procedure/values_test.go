@@ -164,3 +164,33 @@ func TestIndexesAndSlicesOfARangeAreExact(t *testing.T) {
 		}
 	}
 }
+
+func TestMinusZeroKeepsItsSign(t *testing.T) {
+	got := show(call(mustCompile(t, define(`objects[0].value["l"].pop(0)`)), "", `{"a":-0,"l":[0,-0,0]}`))
+	if got != `null a={"a":-0,"l":[-0,0]}` {
+		t.Error(got)
+	}
+}
+
+func TestTheDeepestValuesCanBeCompared(t *testing.T) {
+	nested := func(core string) string {
+		return strings.Repeat("[", MaxDepth-2) + core + strings.Repeat("]", MaxDepth-2)
+	}
+	module := mustCompile(t, define("a, b = objects[0].value, args\nreturn [a == a, a != b, a < b, a in [b], [b, a].index(a), max(a, b) == b]"))
+	if got := show(call(module, nested("2"), nested("1"))); got != "[true,true,true,false,1,true]" {
+		t.Error(got)
+	}
+}
+
+func TestAnEmptyReasonIsFilledInWhereverTheCallRuns(t *testing.T) {
+	if got := call(mustCompile(t, define(`reject("")`)), "").Outcome.Detail; got != "the procedure said no" {
+		t.Errorf("the reason is %q", got)
+	}
+}
+
+func TestAStringIsBytesAndHasCharacters(t *testing.T) {
+	module := mustCompile(t, define(`return [len(args), "".join(list(args.codepoints())[:2])]`))
+	if got := show(call(module, `"大阪ドーム"`)); got != `[15,"大阪"]` {
+		t.Error(got)
+	}
+}

@@ -95,7 +95,7 @@ func findAt(root string) (files []string, err error) {
 			return err
 		}
 		ignored := path != "." && strings.HasPrefix(entry.Name(), ".") || entry.Name() == "node_modules"
-		if entry.IsDir() && ignored {
+		if entry.IsDir() && (ignored || path != "." && isFletchsSource(filepath.Join(root, path))) {
 			return fs.SkipDir
 		}
 		if !entry.IsDir() && !ignored && strings.HasSuffix(path, suffix) {
@@ -107,6 +107,14 @@ func findAt(root string) (files []string, err error) {
 		err = fmt.Errorf("%w: %s has no file whose name ends in %s", ErrNoTests, root, suffix)
 	}
 	return files, err
+}
+
+var fletchsModule = regexp.MustCompile(`(?m)^module github\.com/halden-market/fletch\s`)
+
+// isFletchsSource knows the clone that docs/installing.md puts into a project's folder.
+func isFletchsSource(dir string) bool {
+	text, _ := os.ReadFile(filepath.Join(dir, "go.mod")) // most folders have none
+	return fletchsModule.Match(text)
 }
 
 // ErrNoTests is an error, so that a misspelt path or filter cannot pass for a success.
