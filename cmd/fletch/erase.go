@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -18,12 +20,16 @@ func newErase() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "erase KEY...", GroupID: groupOperate, Short: "Delete keys, and rid all proxies and feeds of their values",
 		Long: `Delete keys, and rid all proxies of the values that they have had. In feeds, a marker takes each value's place.
-That takes as long as receipts are kept, and a minute or two more. It goes on if this command is stopped.
+First it waits, for up to half an hour, until the follow-ups that would write the keys have run, such as a hold's timer.
+The rest takes as long as receipts are kept, and a minute or two more. That goes on if this command is stopped.
 Backups, and whatever a consumer has copied, still have the values. See docs/erasure.md.`,
 		Example: "  fletch erase customer/77 cart/77@osaka --wait", Args: cobra.MinimumNArgs(1),
 	}
 	wait := cmd.Flags().Bool("wait", false, "end only once the values are gone, and fail if a proxy is absent")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, keys []string) error {
+		if err := awaitCalls(ctx, c, out, keys); err != nil {
+			return err
+		}
 		begun := make([]client.Erasure, len(keys))
 		var all errgroup.Group
 		all.SetLimit(8)
@@ -44,6 +50,26 @@ Backups, and whatever a consumer has copied, still have the values. See docs/era
 		return awaitErasures(ctx, c, out, begun)
 	})
 	return cmd
+}
+
+func awaitCalls(ctx context.Context, c *client.Client, out *printer, keys []string) error {
+	deadline := time.Now().Add(undo.LongestWaitForCalls)
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(8)
+	var notes sync.Mutex
+	for _, key := range keys {
+		all.Go(func() error {
+			return undo.AwaitCalls(ctx, c, key, deadline, func(obstacle string) {
+				notes.Lock()
+				defer notes.Unlock()
+				out.note("Nothing is erased yet: %s.", obstacle)
+			})
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return hinted(fmt.Errorf("nothing is erased: %w", err), "if no follow-up needs a key's value, `fletch delete` it, and then erase it")
+	}
+	return nil
 }
 
 func awaitErasures(ctx context.Context, c *client.Client, out *printer, begun []client.Erasure) error {

@@ -16,7 +16,7 @@ import (
 	"github.com/halden-market/fletch/library/allot"
 )
 
-var saleSources = [][2]string{{shop.Module, shop.PlainSource}, {allot.Module, allot.Source}}
+var saleSources = [][2]string{{shop.Module, shop.PlainSource}, {allot.Module, allot.SourceFor(shop.PlainSource)}}
 
 var saleModules = sync.OnceValue(func() map[string]*procedure.Module {
 	modules := map[string]*procedure.Module{}

@@ -37,7 +37,7 @@ const (
 // allotments. Its only error is a module that does not compile.
 func Options(shopSource string, options history.Options) (history.Options, error) {
 	modules := map[string]*procedure.Module{}
-	for name, source := range map[string]string{shop.Module: shopSource, allot.Module: allot.Source} {
+	for name, source := range map[string]string{shop.Module: shopSource, allot.Module: allot.SourceFor(shopSource)} {
 		module, err := procedure.Compile(name, source)
 		if err != nil {
 			return options, fmt.Errorf("compiling %s: %w", name, err)

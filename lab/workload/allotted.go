@@ -150,7 +150,7 @@ func (op *Op) divert(region string) {
 		op.Call = &object.Call{Module: allot.Module, Function: exact.Call.Function, Args: exact.Call.Args}
 	}
 	if op.Kind.activity() == Holding && op.holdFor > 0 {
-		op.Call.Function = shop.Reserve // the library's hold lasts for ever
+		op.Call.Function = shop.Reserve // the plain library's hold lasts for ever
 	}
 	op.exact = &exact
 }

@@ -56,7 +56,7 @@ func (l *Layout) ShopSource() string {
 func (l *Layout) Modules() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
 		if yield(shop.Module, l.ShopSource()) && l.Allotments != nil {
-			yield(allot.Module, allot.Source)
+			yield(allot.Module, allot.SourceFor(l.ShopSource()))
 		}
 	}
 }

@@ -87,3 +87,52 @@ def test_only_follow_ups_move_seats(t):
     t.refuses("no rule", "allot.receive", write = [allotment("sydney")], user = "sydney-fan")
     t.rejects("only follow-ups", "allot.receive", write = [allotment("sydney")])
     t.refuses("only to", "allot.hold", write = [cart("osaka"), allotment("osaka")], args = {"seats": 1}, user = "sydney-fan")
+
+def hold(t, region, **args):
+    return t.try_call("allot.hold", write = [cart(region), allotment(region)], args = args, user = region + "-fan")
+
+def test_a_hold_ends_like_the_shops(t):
+    first, second = hold(t, "sydney", seats = 2).result, hold(t, "sydney", seats = 1, seconds = 30).result
+    t.equal([first["until"] - first["at"], second["until"] - second["at"]], [20000, 30000])
+    t.advance(seconds = 20)
+    t.equal(t.get(cart("sydney"))["holds"][BLOCK]["seats"], second["seats"])
+    t.advance(seconds = 10)
+    t.equal(t.get(cart("sydney"))["holds"], {})
+    t.equal(hold(t, "sydney", seats = 2).result["seats"], first["seats"])
+    t.equal(hold(t, "sydney", seats = 1, seconds = 601).reason, "a hold lasts more than 0 seconds, and at most 600")
+
+def test_a_hold_that_has_run_out_is_not_sold_though_its_timer_is_late(t):
+    at = hold(t, "sydney", seats = 2).result["at"]
+    late = t.get(cart("sydney"))
+    late["holds"][BLOCK]["reserves"].values()[0]["until"] = at
+    t.put(cart("sydney"), late)
+    answer = t.try_call("allot.checkout", write = [cart("sydney"), allotment("sydney")], read = [copy("sydney")])
+    t.equal(answer.reason, "hold expired; the time is %d" % at)
+
+def test_a_pick_gets_that_seat_or_none(t):
+    near, far = t.get(allotment("sydney"))["seats"][-1], t.get(allotment("osaka"))["seats"][-1]
+    t.equal(hold(t, "sydney", seats = 1, seat = near).result["seats"], [near])
+    for args in [{"seats": 1, "seat": near}, {"seats": 1, "seat": far}, {"seats": 2, "seat": near - 1}, {"seats": 1, "seat": near - 1.0}]:
+        t.equal(hold(t, "sydney", **args).reason, "ask the block")
+
+def test_a_block_that_lends_sells_its_own_seats_by_number(t):
+    def pick(seat):
+        return t.try_call("shop.hold", write = [cart("sydney"), BLOCK], args = {"seats": 1, "seat": seat})
+
+    t.equal(pick(SEATS).result["seats"], [SEATS])
+    t.equal(pick(t.get(allotment("osaka"))["seats"][0]).reason, "that seat is taken or lent")
+    t.equal(pick(SEATS + 1).reason, "no such seat")
+
+def test_picks_call_seats_home_when_the_block_runs_short(t):
+    for seat in range(SEATS, 0, -1):
+        t.call("shop.hold", write = [cart("sydney"), BLOCK], args = {"seats": 1, "seat": seat})
+        t.call("shop.checkout", write = [cart("sydney"), BLOCK, COUNTER], read = [PRICES])
+        t.advance()
+    t.equal(t.get(BLOCK)["sold"], SEATS)
+
+def test_terms_that_lend_little_reach_the_allotments(t):
+    terms = t.choice([{"percent": 2, "least": 3, "most": 5}, {"percent": 0, "most": 5}, {"least": 6, "most": 5}])
+    t.call("allot.open_block", write = [BLOCK], read = [COUNTER, PRICES], args = terms)
+    t.advance()
+    t.equal([t.get(allotment(region))["free"] for region in REGIONS], [0, 0, 0])
+    t.equal([t.get(BLOCK)["free"], t.get(BLOCK)["loans"]], [SEATS, 0])

@@ -18,7 +18,7 @@ const home = "osaka"
 var (
 	counter = shop.CounterKey(0, home)
 	prices  = shop.PricesKey(0, home)
-	modules = map[string]*procedure.Module{shop.Module: compile(shop.Module, shop.PlainSource), allot.Module: compile(allot.Module, allot.Source)}
+	modules = map[string]*procedure.Module{shop.Module: compile(shop.Module, shop.PlainSource), allot.Module: compile(allot.Module, allot.SourceFor(shop.PlainSource))}
 )
 
 func compile(name, source string) *procedure.Module {
