@@ -8,27 +8,59 @@ import (
 	"time"
 )
 
-// clockOffset is how many milliseconds this device's clock is behind the cluster's.
+// correction is how far this device's clock is behind the cluster's.
 //
 // An operation ID has a date, and the cluster refuses one that is over a minute ahead or some minutes
 // behind. A shopper's device may well be that wrong, so proxies tell users the time with each answer.
-var clockOffset atomic.Int64
+type correction struct {
+	millis atomic.Int64
+	heard  atomic.Pointer[time.Time]
+}
+
+// deviceClock is shared by all clients of the process.
+var deviceClock correction
+
+const (
+	// Clocks that differ by more than tolerance are not both right.
+	tolerance = 10 * time.Second
+	// correctionLasts is how long such a difference is relied on.
+	correctionLasts = 2 * time.Second
+)
+
+// learn takes a time that a proxy has read at some moment since a request was sent. So the correction
+// changes only as far as that demands, and a slow answer does no harm.
+func (c *correction) learn(told int64, sent time.Time) {
+	now := time.Now()
+	c.millis.Store(min(max(c.millis.Load(), told-now.UnixMilli()), told-sent.UnixMilli()))
+	c.heard.Store(&now)
+}
+
+// inDoubt reports whether it may be out of date: this device's clock has been set since, or some clock is wrong, and may be repaired at any moment.
+func (c *correction) inDoubt() bool {
+	heard, now := c.heard.Load(), time.Now()
+	if heard == nil {
+		return false
+	}
+	elapsed := now.Sub(*heard)
+	stepped := now.Sub(heard.Round(0)) - elapsed
+	offset := c.millis.Load()
+	return stepped.Abs() > tolerance || max(offset, -offset) > tolerance.Milliseconds() && elapsed > correctionLasts
+}
 
 // clusterMillis is this device's time, corrected by what proxies have said.
-func clusterMillis() int64 { return time.Now().UnixMilli() + clockOffset.Load() }
+func clusterMillis() int64 { return time.Now().UnixMilli() + deviceClock.millis.Load() }
 
-// send makes a request, and learns the time from its answer. The proxy read its clock at some moment between
-// the two readings here, so the offset changes only as far as that demands. A slow answer does no harm.
+// send makes a request, and learns the epoch and the time from its answer.
 func (c *Client) send(req *http.Request) (*http.Response, error) {
 	c.reckoning.date(req)
-	sent := time.Now().UnixMilli()
+	sent := time.Now()
 	resp, err := c.roundTrip(req)
 	if err != nil {
 		return nil, err
 	}
 	c.epoch.learn(req, resp)
 	if told, err := strconv.ParseInt(resp.Header.Get("Fletch-Time"), 10, 64); err == nil {
-		clockOffset.Store(min(max(clockOffset.Load(), told-time.Now().UnixMilli()), told-sent))
+		deviceClock.learn(told, sent)
 	}
 	return resp, nil
 }

@@ -50,4 +50,16 @@ func TestADeviceWhoseClockIsWrongDatesItsIDsByTheClusters(t *testing.T) {
 		_, err = allot.Buyer{Client: c, Cart: "cart/7@sydney"}.Hold(t.Context(), "event/0/block/1@osaka", 1)
 		expectDate("a buyer's hold", err)
 	}
+	for what, write := range map[string]func() error{
+		"a delete":  func() error { return c.Delete(t.Context(), "k") },
+		"a command": func() error { return c.RemoveEndpoint(t.Context(), "e") },
+	} {
+		ahead.Store(int64(time.Hour))
+		if _, err := c.Get(t.Context(), "k"); err != nil {
+			t.Fatal(err)
+		}
+		ahead.Store(0)
+		client.AgeCorrection()
+		expectDate(what+" after a repair of the clocks", write())
+	}
 }

@@ -10,3 +10,6 @@ func NewInformed(config Config) (*Client, error) {
 	}
 	return c, err
 }
+
+// AgeCorrection makes it seem that the cluster last told the time a minute ago.
+func AgeCorrection() { deviceClock.heard.Store(new(time.Now().Add(-time.Minute))) }

@@ -25,10 +25,29 @@ func NewID() string {
 // passes it WithID. It has the epoch of the cluster's last answer, so call LearnEpoch first.
 func (c *Client) NewID() string { return NewID() + c.epoch.suffix() }
 
-// LearnEpoch asks a proxy for the cluster's epoch, unless one has answered in the last ten minutes.
+// identify gives a write or an admin's command its ID, if it needs one.
+func (c *Client) identify(ctx context.Context, r *request) error {
+	if r.needsID {
+		if err := c.LearnEpoch(ctx); err != nil {
+			return err
+		}
+		r.id = c.NewID()
+	}
+	if r.serial && !r.once && !r.reads() {
+		if deviceClock.inDoubt() {
+			brief, cancel := context.WithTimeout(ctx, attemptTime(ctx)/3)
+			defer cancel()
+			_ = c.LearnEpoch(brief) // a repair must also reach a cluster that answers nothing else
+		}
+		r.commandID = NewID() // an attempt that was given up may still arrive
+	}
+	return nil
+}
+
+// LearnEpoch asks a proxy for the cluster's epoch and time, unless one has answered in the last ten minutes and the clocks agree.
 // A write without an ID does so by itself. Its error is always Refused.
 func (c *Client) LearnEpoch(ctx context.Context) error {
-	if c.epoch.fresh() {
+	if c.epoch.fresh() && !deviceClock.inDoubt() {
 		return nil
 	}
 	read := &request{method: http.MethodGet, path: "/v1/caller"}

@@ -20,9 +20,19 @@ type lease struct {
 	at   time.Time     // when that would have come if nothing had held it up
 	late bool          // it did not
 	ends time.Time
+	// Until provenAt, all heartbeats count as late.
+	provenAt time.Time
 }
 
-func newLease(headAt time.Time) *lease { return &lease{at: headAt, ends: headAt.Add(firstLease)} }
+// newLease distrusts a stream that was slow to begin. That may have waited in line before its first states were read, or been
+// held up or frozen after that. So it is late until it has outlasted every lease that those states could have had.
+func newLease(askedAt, headAt time.Time) *lease {
+	l := &lease{at: headAt, ends: headAt.Add(firstLease), late: headAt.Sub(askedAt) > watchSilence}
+	if l.late {
+		l.provenAt = l.ends
+	}
+	return l
+}
 
 // renew takes a comment, and reports whether it was a heartbeat. It allows for a proxy's clock that is slower than ours
 // by a thousandth. A proxy from before cluster version 2 names no end.
@@ -39,7 +49,7 @@ func (l *lease) renew(comment string) bool {
 	passed := age - l.age
 	l.age = age
 	l.at = l.at.Add(min(passed+passed/1000, time.Since(l.at)))
-	l.late = time.Since(l.at) > lateBy
+	l.late = time.Since(l.at) > lateBy || !time.Now().After(l.provenAt)
 	l.ends = l.at.Add(end - age)
 	return true
 }

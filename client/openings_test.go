@@ -71,3 +71,41 @@ func TestAStreamThatHasWaitedForItsCallerBeginsWithoutALease(t *testing.T) {
 		}
 	})
 }
+
+// thawing answers after 8 s, with an old state. Its heartbeats renew the lease only if it is in touch.
+type thawing struct{ inTouch bool }
+
+func (p thawing) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(8 * time.Second)
+	body, stream := io.Pipe()
+	context.AfterFunc(r.Context(), func() { _ = stream.Close() })
+	go func() {
+		_, err := io.WriteString(stream, "event: object\ndata: {\"key\":\"k\",\"version\":1}\n\n")
+		for age := 0; err == nil; age += 500 {
+			_, err = fmt.Fprintf(stream, ": %d %d\n\n", age, 2000+map[bool]int{true: age}[p.inTouch])
+			time.Sleep(500 * time.Millisecond)
+		}
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: body}, nil
+}
+
+func TestAStreamThatWasSlowToBeginIsLiveOnlyUnderANewLease(t *testing.T) {
+	for inTouch, want := range map[bool]string{false: "[stale object]", true: "[stale object live]"} {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := client.NewInformed(client.Config{URLs: []string{"http://proxy"}, Token: "t", Transport: thawing{inTouch}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 10900*time.Millisecond)
+			defer cancel()
+			var kinds []client.EventKind
+			for e := range c.Watch(ctx, "k") {
+				kinds = append(kinds, e.Kind)
+			}
+			if fmt.Sprint(kinds) != want {
+				t.Errorf("it was told %v, and not %s", kinds, want)
+			}
+			time.Sleep(time.Second) // until the proxy has noticed
+		})
+	}
+}

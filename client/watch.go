@@ -200,9 +200,9 @@ func (w *watch) read(o *opening) error {
 		key.stated = false
 		key.doubted = false
 	}
-	w.behind = false
+	last := newLease(o.began, o.headAt)
+	w.behind = last.late
 	w.leaveAt = time.Time{}
-	last := newLease(o.headAt)
 	reader := newTimedReader(o, last, func() { w.setBehind(true) })
 	defer reader.close()
 	lines := bufio.NewScanner(reader)

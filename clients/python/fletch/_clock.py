@@ -1,6 +1,9 @@
 import http.client
 import time
 
+TOLERANCE_MS = 10_000  # clocks that differ by more are not both right
+CORRECTION_LASTS_MS = 2_000  # how long such a difference is relied on
+
 
 def device_ms() -> int:
     return time.time_ns() // 1_000_000
@@ -15,6 +18,17 @@ class Clock:
 
     def __init__(self) -> None:
         self._offset_ms = 0
+        self._heard: tuple[int, float] | None = None  # when that was learned, by the wall clock and the monotonic one
+
+    @property
+    def in_doubt(self) -> bool:
+        """Whether the offset may be out of date: this device's clock has been set since, or some clock is wrong, and may be repaired at any moment."""
+        if self._heard is None:
+            return False
+        wall_ms, monotonic = self._heard
+        elapsed_ms = (time.monotonic() - monotonic) * 1000
+        stepped = abs(device_ms() - wall_ms - elapsed_ms) > TOLERANCE_MS
+        return stepped or abs(self._offset_ms) > TOLERANCE_MS and elapsed_ms > CORRECTION_LASTS_MS
 
     def now_ms(self) -> int:
         return device_ms() + self._offset_ms
@@ -24,6 +38,7 @@ class Clock:
         told = response.getheader("Fletch-Time", "")
         if told.isdecimal():
             self._offset_ms = min(max(self._offset_ms, int(told) - device_ms()), int(told) - sent_ms)
+            self._heard = device_ms(), time.monotonic()
 
 
 cluster = Clock()

@@ -49,7 +49,8 @@ class Cluster:
 
     @property
     def knows_epoch(self) -> bool:
-        return self._epoch_heard is not None and self._epoch_heard.elapsed < EPOCH_FRESH_FOR
+        """Whether an ID can be made without asking a proxy first."""
+        return self._epoch_heard is not None and self._epoch_heard.elapsed < EPOCH_FRESH_FOR and not _clock.cluster.in_doubt
 
     def new_id(self) -> str:
         """No ID is ever replaced. A 410 for an old epoch looks the same whether the ID is new, or a copy of it ran before the recovery.

@@ -13,11 +13,13 @@ class Lease:
     stands still, even unawares, cannot keep an old state live.
     """
 
-    def __init__(self, head_at: float) -> None:
+    def __init__(self, asked_at: float, head_at: float) -> None:
+        """A stream that was slow to begin may have been held up after its first states were read. So it is late until it has outlasted their lease."""
         self._age = 0.0  # of the stream, as the last heartbeat gave it
         self._at = head_at  # when that would have come if nothing had held it up
-        self.late = False  # it did not
+        self.late = head_at - asked_at > SILENCE  # it did not
         self._ends = self._at + FIRST_LEASE
+        self._proven_at = self._ends if self.late else head_at
 
     def renew(self, comment: bytes) -> bool:
         """Takes a comment, and reports whether it was a heartbeat.
@@ -31,7 +33,7 @@ class Lease:
         now, age, end = time.monotonic(), int(heartbeat[1]) / 1000, heartbeat[2]
         self._at = min(self._at + (age - self._age) * 1.001, now)
         self._age = age
-        self.late = now - self._at > LATE_BY
+        self.late = now - self._at > LATE_BY or now < self._proven_at
         self._ends = self._at + (SILENCE if end is None else int(end) / 1000 - age)
         return True
 

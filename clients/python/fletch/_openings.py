@@ -16,6 +16,7 @@ class Stream:
     line: Line
     connection: http.client.HTTPConnection
     response: http.client.HTTPResponse
+    asked_at: float
     head_at: float = field(default_factory=time.monotonic)
 
     def close(self) -> None:
@@ -105,7 +106,7 @@ class Openings:
                 response = proxy.cluster.send(connection, "GET", proxy.prefix + self._path, None, {"Authorization": f"Bearer {opening.token}"})
                 sock.settimeout(self._silence)
                 if response.status == 200:
-                    return Stream(proxy, opening.line, connection, response)
+                    return Stream(proxy, opening.line, connection, response, opening.began)
                 failure = Failure.parse(response.status, response.read(), response.getheader("Retry-After"))
         except NETWORK_ERRORS as cause:
             failure = Failure.of(Refused, cause)

@@ -2,7 +2,7 @@ import time
 import uuid
 from unittest import mock
 
-from fletch import _clock
+from fletch import Client, _clock
 
 from .scripted import Case, answer
 
@@ -19,3 +19,16 @@ class Clock(Case):
                 client.get("k")
                 client.put("k", 1)
             self.assertEqual(uuid.UUID(proxy.requests[-1][1]["Idempotency-Key"]).int >> 80, CLUSTER)
+
+    def test_the_first_id_after_a_repair_of_either_clock_has_the_right_date(self) -> None:
+        for cluster_error, device_error, pause in (3_600_000, 0, 60), (-120_000, -120_000, 0):
+            for write in lambda client: client.put("k", 1), lambda client: client.remove_module("m"):
+                wrong, right = (answer(200, {"version": 7}, Fletch_Time=CLUSTER + ms) for ms in (cluster_error, pause * 1000))
+                proxy, monotonic = self.proxy(wrong, right), time.monotonic
+                with mock.patch.object(_clock, "cluster", _clock.Clock()), Client([proxy.url], "secret") as client:
+                    with mock.patch.object(time, "time_ns", return_value=(CLUSTER + device_error) * 1_000_000):
+                        client.caller()
+                    with mock.patch.object(time, "time_ns", return_value=(CLUSTER + pause * 1000) * 1_000_000):
+                        with mock.patch.object(time, "monotonic", lambda: monotonic() + pause):
+                            write(client)
+                self.assertEqual(uuid.UUID(proxy.requests[-1][1]["Idempotency-Key"]).int >> 80, CLUSTER + pause * 1000)

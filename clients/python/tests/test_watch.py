@@ -43,6 +43,11 @@ class Watches(Case):
             first = self.proxy(stream(b'event: object\ndata: {"key":"k","version":1,"value":1}\n\n', *changes, then=heartbeats))
             self.expect([first, self.proxy(stream(state(9)))], seen(1), seen(2), STALE, seen(9), LIVE)
 
+    @mock.patch("fletch._lease.SILENCE", 0)
+    @mock.patch("fletch._lease.FIRST_LEASE", 600)
+    def test_a_stream_that_was_slow_to_begin_is_not_live_under_its_first_lease(self) -> None:
+        self.expect([self.proxy(stream(state(1), b": 0 600000\n\n", state(2), then=heartbeats))], seen(1), STALE, seen(2))
+
     @mock.patch("fletch._watch.SILENCE", 0.5)
     def test_it_leaves_a_silent_proxy(self):
         self.expect([self.proxy(stream(state(1), then=silence)), self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)

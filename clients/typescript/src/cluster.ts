@@ -1,4 +1,4 @@
-import { fetchAndSetClock, newId } from "./clock.js";
+import { fetchAndSetClock, Moment, newId, timeInDoubt } from "./clock.js";
 
 /** Anything but Node is taken for a browser, which sends a request again if its connection breaks, and asks before it sends a header. */
 export const inBrowser = "document" in globalThis || !(globalThis as { process?: { versions?: { node?: string } } }).process?.versions?.node;
@@ -9,16 +9,6 @@ const reckonForMs = 600_000;
 const floorSlackMs = 250;
 /** This only decides when to ask for the epoch again. A wrong clock can cost a read or a 410, but runs nothing twice. */
 const epochFreshForMs = 600_000;
-
-/** A moment on both clocks, since the monotonic one may stop while the device sleeps, and the other may be set back. */
-export class Moment {
-  readonly #wall = Date.now();
-  readonly #monotonic = performance.now();
-
-  get elapsedMs(): number {
-    return Math.max(Date.now() - this.#wall, performance.now() - this.#monotonic);
-  }
-}
 
 interface ToldTime {
   ms: number;
@@ -41,8 +31,9 @@ export class Cluster {
   /** That answer may have come through a thawed proxy. So no date is before this: the latest time that was told, and when it was heard. */
   #floor?: ToldTime;
 
+  /** Whether an ID can be made without asking a proxy first. */
   get knowsEpoch(): boolean {
-    return (this.#epochHeard?.elapsedMs ?? Infinity) < epochFreshForMs;
+    return (this.#epochHeard?.elapsedMs ?? Infinity) < epochFreshForMs && !timeInDoubt();
   }
 
   /** Takes a block of a watch. A stream tells each new epoch, so whatever else it brings shows that the last still holds. */

@@ -17,10 +17,17 @@ export class Lease {
   /** When the lease of the stream before ends, while some keys are still live by that one's word. */
   #earlierEnds: number;
   /** Whether something did hold it up. */
-  late = false;
+  late: boolean;
+  /** Until then, all heartbeats count as late. */
+  readonly #provenAt: number;
 
-  /** The stream's head came at `at`. It may take over from an earlier one, with no "stale" in between. */
-  constructor(at: number, earlier?: Lease) {
+  /**
+   * The stream's head came at `at`. It may take over from an earlier one, with no "stale" in between.
+   * One that was slow to begin may have been held up after its first states were read. So it is late until it has outlasted their lease.
+   */
+  constructor(at: number, earlier?: Lease, waitedMs = 0) {
+    this.late = waitedMs > silenceMs;
+    this.#provenAt = this.late ? at + firstLeaseMs : -Infinity;
     this.#at = at;
     this.#ends = at + firstLeaseMs;
     this.#earlierEnds = earlier ? Math.min(earlier.#ends, earlier.#earlierEnds) : Infinity;
@@ -41,7 +48,7 @@ export class Lease {
     const now = performance.now();
     this.#at = Math.min(this.#at + (Number(age) - this.#ageMs) * 1.001, now);
     this.#ageMs = Number(age);
-    this.late = now - this.#at > lateByMs;
+    this.late = now - this.#at > lateByMs || now < this.#provenAt;
     this.#ends = this.#at + (end === undefined ? silenceMs : Number(end) - this.#ageMs);
     return true;
   }

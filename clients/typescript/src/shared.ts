@@ -1,49 +1,13 @@
-import { watchPath } from "./changes.js";
 import { silenceMs } from "./lease.js";
-import { hasLocks, heldUnder, hold, patiently } from "./locks.js";
-import { ownSource, type Open, type Piece, type Source } from "./source.js";
+import { heldUnder, hold, patiently } from "./locks.js";
+import { ownSource, type Open, type Piece } from "./source.js";
 
-/** So many watches get a stream each, since a newcomer makes those that share with it begin anew. */
-const unshared = 2;
-/** What one stream may have. The path must pass balancers. */
-const mostKeys = 512;
-const longestPath = 7_500;
 /** How long a tab is waited for that may be frozen. */
-const frozenMs = 500;
+export const frozenMs = 500;
 /** A stream has a heartbeat every second, so a carrier that passes nothing on for this long is replaced. */
 const carrierSilenceMs = 1_500;
 /** A watch whose caller leaves this much unread starts a new stream. */
 const mostUnreadBytes = 16 << 20;
-
-/** Returns a source that shares its connection with the same user's other watches at a proxy, in all tabs, as far as the browser allows. */
-export async function sharedSource(url: string, token: string, open: Open, keys: string[], signal: AbortSignal): Promise<Source> {
-  if (!hasLocks) return ownSource(open, keys, signal);
-  try {
-    const prefix = `fletch-watch-1 ${url} ${await bearer(token)}`;
-    return await patiently(`${prefix} choosing`, frozenMs, async () => new Member(await chooseGroup(prefix, keys), open, keys, signal).join());
-  } catch {
-    return ownSource(open, keys, signal); // a sandboxed frame may not use locks
-  }
-}
-
-/** Names the bearer of a token, and does not give the token away. Each of a user's tabs may have another JWT. */
-async function bearer(token: string): Promise<string> {
-  const [, claims] = token.split(".");
-  const { iss, sub } = (claims ? JSON.parse(atob(claims.replaceAll("-", "+").replaceAll("_", "/"))) : {}) as { iss?: string; sub?: string };
-  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(sub ? JSON.stringify([iss, sub]) : token));
-  return btoa(String.fromCharCode(...new Uint8Array(digest)));
-}
-
-async function chooseGroup(prefix: string, keys: string[]): Promise<string> {
-  for (let n = 0; n < unshared; n++) {
-    if ((await ticketsOf(`${prefix} ${n}`)).length === 0) return `${prefix} ${n}`;
-  }
-  for (let n = 0; ; n++) {
-    const theirs = keysOf(await ticketsOf(`${prefix} ${n}`));
-    const all = keysOf([{ keys: theirs }, { keys }]);
-    if (theirs.length === 0 || all.length === theirs.length || (all.length <= mostKeys && watchPath(all).length <= longestPath)) return `${prefix} ${n}`;
-  }
-}
 
 /** A member's request for the next stream. It is the name of a lock, so that it goes with its tab. */
 interface Ticket {
@@ -51,18 +15,18 @@ interface Ticket {
   keys: string[];
 }
 
-async function ticketsOf(group: string): Promise<Ticket[]> {
+export async function ticketsOf(group: string): Promise<Ticket[]> {
   return (await heldUnder(`${group} ticket `)).map((text) => JSON.parse(text) as Ticket);
 }
 
-function keysOf(tickets: { keys: string[] }[]): string[] {
+export function keysOf(tickets: { keys: string[] }[]): string[] {
   return [...new Set(tickets.flatMap((ticket) => ticket.keys))];
 }
 
 /** A stream has the ID of its carrier's ticket. */
 type Message =
   | { type: "regroup" }
-  | { type: "head"; stream: string; tickets: string[]; keys: string[]; sentAt: number }
+  | { type: "head"; stream: string; tickets: string[]; keys: string[]; sentAt: number; waitedMs: number }
   | { type: "bytes"; stream: string; bytes: Uint8Array };
 
 /**
@@ -80,11 +44,10 @@ type Message =
  * lock, tells the others to regroup, and waits a moment for them to stop reading. They queue for that lock, so
  * one takes over when the carrier's tab is closed.
  */
-class Member {
+export class Member {
   readonly #group: string;
   readonly #open: Open;
   readonly #keys: string[];
-  readonly #signal: AbortSignal;
   readonly #channel: InstanceType<typeof BroadcastChannel>;
   readonly #inbox = new Inbox();
   /** Aborts when it has left the group. */
@@ -94,25 +57,29 @@ class Member {
   #ticket = { id: "", used: true, lock: new AbortController(), held: Promise.resolve() };
   #role: "waiting" | "carrying" | { following: string } = "waiting";
   #silence: ReturnType<typeof setTimeout> | undefined;
-  /** What it reads once it has left, if anything. */
-  #own: Source | undefined;
+  /** Set if it has left because the proxy refused the group's keys together. Its own may be fine. */
+  turnedDown = false;
 
   constructor(group: string, open: Open, keys: string[], signal: AbortSignal) {
     signal.throwIfAborted();
     this.#group = group;
     this.#open = open;
     this.#keys = keys;
-    this.#signal = signal;
     this.#channel = new BroadcastChannel(group);
     this.#channel.addEventListener("message", (event) => this.#hear((event as unknown as { data: Message }).data));
-    signal.addEventListener("abort", () => this.#leave());
+    signal.addEventListener("abort", () => this.#leave(), { signal: this.#membership.signal });
   }
 
   /** Returns once the others can see its keys. */
-  async join(): Promise<Source> {
+  async join(): Promise<this> {
     this.#begin("carrying");
     await this.#ticket.held;
-    return async () => (await this.#inbox.take()) ?? this.#own?.();
+    return this;
+  }
+
+  /** Gives the next piece, and undefined once it has left. */
+  take(): Promise<Piece | undefined> {
+    return this.#inbox.take();
   }
 
   #leave(): void {
@@ -159,16 +126,16 @@ class Member {
     } else if (role === "waiting" && message.tickets.includes(this.#ticket.id)) {
       this.#role = { following: message.stream };
       this.#expectWordIn(carrierSilenceMs);
-      this.#read(message.keys, performance.now() - Math.abs(Date.now() - message.sentAt));
+      this.#read(message.keys, performance.now() - Math.abs(Date.now() - message.sentAt), message.waitedMs);
     } else {
       this.#begin("carrying");
     }
   }
 
-  #read(keys: string[], at: number): void {
+  #read(keys: string[], at: number, waitedMs: number): void {
     this.#ticket.used = true;
     hold(`${this.#group} reading`, this.#ticket.lock.signal, { mode: "shared" }).catch(() => {});
-    this.#deliver({ type: "head", keys, at });
+    this.#deliver({ type: "head", keys, at, waitedMs });
   }
 
   #deliver(piece: Piece): void {
@@ -193,8 +160,8 @@ class Member {
     round.throwIfAborted();
     if (head?.type !== "head") return this.#refused(head, tickets.length > 1);
     const stream = this.#ticket.id;
-    this.#post({ type: "head", stream, tickets: tickets.map((ticket) => ticket.id), keys: head.keys, sentAt: Date.now() });
-    this.#read(head.keys, head.at);
+    this.#post({ type: "head", stream, tickets: tickets.map((ticket) => ticket.id), keys: head.keys, sentAt: Date.now(), waitedMs: head.waitedMs });
+    this.#read(head.keys, head.at, head.waitedMs);
     for (let piece = await source(); piece?.type === "bytes" && !round.aborted; piece = await source()) {
       if (tickets.length > 1) this.#post({ ...piece, stream });
       this.#deliver(piece);
@@ -202,11 +169,11 @@ class Member {
     }
   }
 
-  /** If another member's keys may be the reason, it asks for its own alone. Other refusals pass, and it should share again then. */
+  /** A refusal is passed on to the watch, unless another member's keys may be the reason. */
   async #refused(refusal: Piece | undefined, withOthers: boolean): Promise<void> {
     if (refusal?.type !== "refusal") return;
     const { response } = refusal;
-    if (withOthers && [400, 403, 413, 414, 431].includes(response.status)) this.#own = ownSource(this.#open, this.#keys, this.#signal);
+    if (withOthers && [400, 403, 413, 414, 431].includes(response.status)) this.turnedDown = true;
     else this.#deliver({ type: "refusal", response: new Response(await response.text(), response) }); // leaving cuts the body off
   }
 

@@ -1,8 +1,8 @@
 /** Asks a proxy for a stream of some keys. */
 export type Open = (keys: string[], signal: AbortSignal) => Promise<Response>;
 
-/** A head begins a stream, which may have more keys than the watch. `at` is when it came, by `performance.now`. */
-export type Piece = { type: "head"; keys: string[]; at: number } | { type: "bytes"; bytes: Uint8Array } | { type: "refusal"; response: Response };
+/** A head begins a stream, which may have more keys than the watch. `at` is when it came, by `performance.now`, and `waitedMs` how long after its request. */
+export type Piece = { type: "head"; keys: string[]; at: number; waitedMs: number } | { type: "bytes"; bytes: Uint8Array } | { type: "refusal"; response: Response };
 
 /** Gives the next piece of what one proxy sends a watch, and undefined at the end. */
 export type Source = () => Promise<Piece | undefined>;
@@ -15,9 +15,11 @@ export function ownSource(open: Open, keys: string[], signal: AbortSignal): Sour
       const { value } = await reader.read();
       return value && { type: "bytes", bytes: value };
     }
+    const askedAt = performance.now();
     const response = await open(keys, signal);
     if (response.status !== 200 || !response.body) return { type: "refusal", response };
     reader = response.body.getReader();
-    return { type: "head", keys, at: performance.now() };
+    const at = performance.now();
+    return { type: "head", keys, at, waitedMs: at - askedAt };
   };
 }

@@ -1,12 +1,12 @@
 import { parseProblem } from "./attempt.js";
 import { States, watchPath } from "./changes.js";
 import { FletchError, type Problem } from "./error.js";
+import { sharedSource, type Watcher } from "./groups.js";
 import { Lease, silenceMs } from "./lease.js";
 import { Openings, type Opened } from "./openings.js";
 import { backoff, permanent } from "./operation.js";
 import { sleep } from "./progress.js";
 import { choose, lose, type Losses, type Proxy } from "./proxies.js";
-import { sharedSource } from "./shared.js";
 import type { Open, Piece, Source } from "./source.js";
 import { lacksToken, noToken, type Tokens } from "./token.js";
 
@@ -42,6 +42,8 @@ interface WatchedKey {
 interface End {
   proxy: Proxy;
   problem: Problem;
+  /** Set if a refusal came after a stream that it shared, when its token may have been of any age. */
+  late?: boolean;
 }
 
 /** Makes one sequence of events out of many streams. It uses fetch, since an EventSource cannot send a token. */
@@ -74,10 +76,15 @@ export class Watch<T> {
     this.#keys = new Map(keys.map((key) => [key, { stale: false, mentioned: false, stated: false, doubted: false }]));
     this.#tokens = tokens;
     this.#decode = decode;
+    const watcher: Watcher = {
+      keys: [...this.#keys.keys()],
+      heardAll: () => [...this.#keys.values()].every((key) => key.mentioned),
+      hasAbsent: () => [...this.#keys.values()].some((key) => key.version === 0),
+    };
     this.#openings = new Openings((proxy, token, signal) => {
       const headers = { Authorization: `Bearer ${token}` };
       const open: Open = (keys, signal) => proxy.cluster.fetch(proxy.url + watchPath(keys), { headers, redirect: "manual", signal });
-      return sharedSource(proxy.url, token, open, [...this.#keys.keys()], signal);
+      return sharedSource(proxy.url, token, open, watcher, signal);
     });
   }
 
@@ -106,9 +113,7 @@ export class Watch<T> {
         if (permanent(problem)) throw new FletchError(problem);
         proxy.failedAt = now;
       }
-      for (const [name, key] of this.#keys) {
-        if (key.version !== undefined || now - began > 1_000) yield* this.#setStale(name, key, true);
-      }
+      yield* this.#doubt(now - began > 1_000 ? "all" : "shown");
       if (now - opened > silenceMs) pauseMs = firstPauseMs;
       const binding = this.#proxies.length === 1 || problem.status === 429; // otherwise it speaks for that proxy alone
       const spreadMs = live > 0 && now - opened > silenceMs ? Math.random() * returnSpreadMs : 0;
@@ -139,16 +144,26 @@ export class Watch<T> {
     lose(this.#losses, proxy, Math.min(now - lostSince, silenceMs)); // a long stream was not all loss
   }
 
-  /** Follows a stream, and another if the proxy refuses the token and there is a newer one. */
+  /** Follows a stream, and another whenever the proxy refuses the token. That is final only if the token has come straight from the source. */
   async *#connect(proxy: Proxy, signal?: AbortSignal): AsyncGenerator<WatchEvent<T>, End> {
     try {
-      const token = await this.#tokens.get(signal);
-      const end = yield* this.#follow(proxy, token, signal);
-      if (end.problem.status !== 401) return end;
-      const fresh = await this.#tokens.get(signal, token);
-      return fresh === token ? end : yield* this.#follow(proxy, fresh, signal);
+      for (let token = await this.#tokens.get(signal), newest = false; ; ) {
+        const end = yield* this.#follow(proxy, token, signal);
+        if (end.problem.status !== 401 || (newest && !end.late)) return end;
+        yield* this.#doubt("shown"); // no lease runs while it waits
+        const [refused, fetched] = [token, this.#tokens.fetched];
+        token = await this.#tokens.get(signal, refused);
+        if (token === refused) return end;
+        newest = this.#tokens.fetched > fetched;
+      }
     } catch (cause) {
       return { proxy, problem: noToken(cause) };
+    }
+  }
+
+  *#doubt(which: "all" | "shown"): Generator<WatchEvent<T>> {
+    for (const [name, key] of this.#keys) {
+      if (which === "all" || key.version !== undefined) yield* this.#setStale(name, key, true);
     }
   }
 
@@ -171,12 +186,15 @@ export class Watch<T> {
       let piece = opened.first;
       proxy = opened.proxy;
       this.#behind = false;
-      for (let lease: Lease | undefined; piece?.type === "head"; ) {
-        lease = new Lease(piece.at, lease);
+      let lease: Lease | undefined;
+      while (piece?.type === "head") {
+        lease = new Lease(piece.at, lease, piece.waitedMs);
+        if (lease.late) yield* this.#setBehind(true);
         piece = yield* this.#read(proxy, next, lease, new States(piece.keys));
       }
-      if (piece?.type === "refusal") return { proxy, problem: parseProblem(piece.response, await timed(piece.response.text())) };
-      return { proxy, problem: { outcome: "refused", detail: "the stream has ended" } };
+      if (piece?.type !== "refusal") return { proxy, problem: { outcome: "refused", detail: "the stream has ended" } };
+      const body = timed(piece.response.text());
+      return { proxy, problem: parseProblem(piece.response, lease ? yield* this.#await(body, lease) : await body), late: lease !== undefined };
     } catch (cause) {
       return { proxy, problem: { outcome: "refused", detail: String(cause), cause } };
     } finally {

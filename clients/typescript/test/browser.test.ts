@@ -1,43 +1,24 @@
 // These tests run the client in a real browser, $CHROMIUM or Debian's chromium, against real proxies.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { build } from "esbuild";
-
 import { Client } from "../src/index.js";
-
-const chromium = process.env.CHROMIUM ?? "/usr/bin/chromium";
-
-/** Runs a program in a folder of its own, until the test ends. */
-function launch(t: TestContext, program: string, args: (dir: string) => string[]): string {
-  const dir = mkdtempSync(join(tmpdir(), "fletch-"));
-  const child = spawn(program, args(dir), { stdio: "ignore" });
-  const exited = once(child, "exit");
-  t.after(async () => {
-    child.kill("SIGINT");
-    await exited;
-    rmSync(dir, { recursive: true, maxRetries: 20 });
-  });
-  return dir;
-}
+import { browse, bundled, chromium, launch } from "./launch.js";
 
 /**
  * Runs a script in a page, with a client `fletch`, and returns what its last statement gives or throws. Its requests
  * pass a relay, which breaks the connection of the first write after the proxy has answered and `meanwhile` has ended.
  */
 async function inBrowser(t: TestContext, proxy: string, token: string, script: string, meanwhile: () => Promise<unknown>) {
-  const entry = fileURLToPath(new URL("../src/index.js", import.meta.url));
-  const bundle = (await build({ entryPoints: [entry], bundle: true, format: "esm", write: false })).outputFiles[0]!.text;
+  const bundle = await bundled();
   const page = `<link rel="icon" href="data:,"><script type="module">
     import { Client } from "/fletch.js";
     const fletch = new Client({ urls: [location.origin], token: "${token}" });
@@ -64,7 +45,7 @@ async function inBrowser(t: TestContext, proxy: string, token: string, script: s
   await once(server, "listening");
   t.after(() => server.close().closeAllConnections());
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
-  launch(t, chromium, (dir) => ["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking", "--remote-debugging-port=0", `--user-data-dir=${dir}`, url]);
+  browse(t, url);
   const [end] = (await once(server, "ended")) as [{ outcome: string; message?: string; sent: number }];
   return { ...end, statuses };
 }
