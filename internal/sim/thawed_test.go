@@ -165,3 +165,24 @@ func TestAThawedMajorityWhoseClocksWereAheadDoesNotServe(t *testing.T) {
 	m.recoverWhileStopped(m.voters[:3], m.voters[:3], (*Machine).FreezeAllClocks)
 	m.expectNoService()
 }
+
+// All clocks are ahead but the client's, so every group of the holder dates the permit's end too late.
+func TestAThawedMajorityDoesNotServeThoughAllClocksWereAhead(t *testing.T) {
+	m := newLostShelf(t, 6)
+	frozen := m.voters[:3]
+	m.recoverWhileStopped(frozen, frozen, func(voter *Machine) (thaw func()) {
+		if voter == frozen[0] {
+			for _, machine := range m.Machines() {
+				machine.SetWallError(10 * time.Minute)
+			}
+			m.Advance(5 * time.Second)
+			for _, machine := range m.Machines() {
+				if !slices.Contains(frozen, machine) {
+					machine.SetWallError(0)
+				}
+			}
+		}
+		return voter.FreezeAllClocks()
+	})
+	m.expectNoService()
+}

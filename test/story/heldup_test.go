@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -44,6 +45,33 @@ func TestEveryProxyFollowsARepairOfTheClocksWithinASecond(t *testing.T) {
 			if lead := m.Core().Stats().Wall - s.Wall(); lead > 2000 {
 				t.Errorf("%s is still %d ms ahead", m.Name, lead)
 			}
+		}
+	})
+}
+
+// Its pings are answered, but all that its leaders tell it is from before the freeze.
+func TestHeartbeatsThatAreReadLongAfterAFreezeDoNotTellTheTime(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		proxy := s.Machine("osaka-2")
+		told := func(l story.Sent[*replica.Message]) bool { return l.To == proxy && l.Message.Epoch != 0 }
+		old := story.Intercept(s, told)
+		s.Advance(300 * time.Millisecond)
+		old.End()
+		defer story.Intercept(s, told).End()
+		thaw := proxy.Freeze()
+		s.Advance(10 * time.Second)
+		thaw()
+		for i := range 200 {
+			if i == 30 {
+				old.Deliver(s)
+			}
+			s.Advance(5 * time.Millisecond)
+			if lag := s.Wall() - proxy.Core().Stats().Wall; lag > 2000 && proxy.Freshness() == node.CaughtUp {
+				t.Fatalf("requests are admitted by a time that lags by %d ms", lag)
+			}
+		}
+		if proxy.Freshness() != node.CaughtUp {
+			t.Error("it has not caught up")
 		}
 	})
 }

@@ -84,8 +84,8 @@ func (c *clockSync) tick(heard heardTimes) {
 	c.env.WallAtZero = early.At(0)
 }
 
-// mayLag reports whether a freeze may have put the time back, so that expired tokens seem valid. The first
-// group to tell the time ends that. If none does, so does catchUpTime: a wrong wall clock must not stop a proxy.
-func (c *clockSync) mayLag(skips *replica.Skips) bool {
-	return skips.Since(c.knownAt) > time.Second && c.env.Now-c.knownAt < catchUpTime
+// raise takes a time that has surely been reached.
+func (c *clockSync) raise(reached replica.Epoch) {
+	c.early, c.late = max(c.early, reached), max(c.late, reached)
+	c.env.WallAtZero = c.early.At(0)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
@@ -48,10 +49,13 @@ type clientAttempt struct {
 	arrived, deadline time.Duration
 }
 
-// admit notes a request's arrival. One without a date gets its proof while it is under way.
+// admit notes a request's arrival. One without a usable date gets its proof while it is under way.
 func (g *gate) admit(given object.Attempt, writes bool, timeout time.Duration) clientAttempt {
 	r := clientAttempt{given, writes, g.env.Now, g.env.Now + timeout}
 	r.Judged = g.judged(given)
+	if r.Sent+object.DatingSlack < g.clocks.wall() {
+		r.Sent = 0 // if this proxy's time is ahead, a permit's end may be too
+	}
 	if r.Sent != 0 {
 		r.Sent = max(r.Sent, g.clocks.latest()) // either clock may be the one that has run
 	} else if g.env.View.GuardsFreezes() {
@@ -97,9 +101,11 @@ func (g *gate) timeFor(a *wire.Answer) object.Millis {
 	return max(a.Wall, g.clocks.wall())
 }
 
-// covers reports whether a request was surely sent before a permit's end.
+// covers reports whether a request was surely sent before a permit's end. An end that is
+// further off than a permit lasts was dated by clocks that are ahead, and so says nothing.
 func (g *gate) covers(sent, permitted object.Millis) bool {
-	return sent != 0 && sent+object.DatingSlack < permitted || !g.env.View.GuardsFreezes()
+	plausible := permitted <= max(sent, g.clocks.latest())+object.Millis(custody.PermitTime.Milliseconds())+object.DatingSlack
+	return sent != 0 && sent+object.DatingSlack < permitted && plausible || !g.env.View.GuardsFreezes()
 }
 
 // failure stands in for an answer that is withheld. A write that the shelf has not refused may have run.

@@ -105,12 +105,28 @@ func (g *Group) askReferees() {
 	}
 }
 
-// TellClock answers a message if it asks for this proxy's clock, and reports whether it did. That takes no replica.
-func (h *Host) TellClock(from object.ProxyID, m *Message) bool {
-	if m.Type != uint8(msgAskClock) {
+// noGroup marks a question for clocks that is the proxy's own.
+const noGroup = ^GroupID(0)
+
+// AskClocks asks all other proxies for their wall clocks. See HearClock.
+func (h *Host) AskClocks() {
+	for _, id := range h.Proxies() {
+		if id != h.Self {
+			h.Send(id, &Message{Group: noGroup, Type: uint8(msgAskClock), Stamp: h.Now})
+		}
+	}
+}
+
+// TakeClockMessage takes a message about clocks that needs no replica, and reports whether it was one.
+func (h *Host) TakeClockMessage(from object.ProxyID, m *Message) bool {
+	switch {
+	case m.Type == uint8(msgAskClock):
+		h.Send(from, &Message{Group: m.Group, Type: uint8(msgClock), Term: m.Term, Stamp: m.Stamp, Wall: h.Wall})
+	case m.Type == uint8(msgClock) && m.Group == noGroup:
+		h.HearClock(from, m.Stamp, m.Wall)
+	default:
 		return false
 	}
-	h.Send(from, &Message{Group: m.Group, Type: uint8(msgClock), Term: m.Term, Stamp: m.Stamp, Wall: h.Wall})
 	return true
 }
 
