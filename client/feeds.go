@@ -94,6 +94,7 @@ type FeedChange struct {
 
 // FeedGap stands for changes that a consumer will not get.
 type FeedGap struct {
+	// Shelf is 0 if the consumer has started at a time from before the feed.
 	Shelf uint32 `json:"shelf"`
 	// Reason is "dropped", "recovered" or "rewound".
 	Reason string `json:"reason"`
@@ -105,6 +106,9 @@ type FeedGap struct {
 type GapError struct{ Gaps []FeedGap }
 
 func (e *GapError) Error() string {
+	if e.Gaps[0].Shelf == 0 {
+		return "the feed does not reach back to that time"
+	}
 	return fmt.Sprintf("the feed lacks some changes of shelf %d (%s)", e.Gaps[0].Shelf, e.Gaps[0].Reason)
 }
 

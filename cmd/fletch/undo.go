@@ -38,12 +38,14 @@ func (m *moment) Set(text string) error {
 
 func addScopeFlags(cmd *cobra.Command, scope *undo.Scope) {
 	cmd.Flags().Var((*moment)(&scope.Since), "since", "only changes from this time on, like 90m or 2027-01-31T12:00:00Z")
-	cmd.Flags().StringVar(&scope.Feed, "feed", "", "the `name` of the feed to read (default: the one that keeps these keys longest)")
+	cmd.Flags().StringVar(&scope.Feed, "feed", "", "the `name` of the feed to read (default: any that have these keys)")
 }
 
 func explainUndo(err error) error {
 	if _, gap := errors.AsType[*client.GapError](err); gap {
 		return hinted(err, "nothing was reverted; try a later --since, or --accept-gaps with --dry-run")
+	} else if errors.Is(err, undo.ErrMisdated) {
+		return hinted(err, "nothing was reverted; check this machine's clock, or use --operation, or --accept-gaps with --dry-run")
 	} else if errors.Is(err, undo.ErrNoFeed) {
 		return hinted(err, "changes are kept only once `fletch feed create` has asked for them")
 	}
@@ -123,6 +125,11 @@ It is safe to run again, if its times are absolute.`,
 	cmd.MarkFlagsOneRequired("since", "written-by", "operation")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
 		r.Cluster = c
+		for _, name := range []string{"key", "written-by", "operation"} { // an empty one would widen the revert
+			if flags.Changed(name) && flags.Lookup(name).Value.String() == "" {
+				return fmt.Errorf("--%s is empty", name)
+			}
+		}
 		if err := cmp.Or(parseCulprit(r, *writer), checkSpan(r)); err != nil {
 			return err
 		}

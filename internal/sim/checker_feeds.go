@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -93,4 +94,44 @@ func (f *fedWrites) atCut(cut atlas.Version, prefix string) map[object.Key]objec
 		}
 	}
 	return objects
+}
+
+// checkCopies is for a cluster that is settled and quiet, and a feed that has dropped nothing: each voter must have
+// every record of its shelf, and of those that have retired into that.
+func (c *Cluster) checkCopies(feed *atlas.Feed) error {
+	for i := range c.atlas.Shelves {
+		s := &c.atlas.Shelves[i]
+		heir := s
+		for heir != nil && heir.Ended() {
+			heir = c.atlas.Shelf(heir.Successor)
+		}
+		if heir == nil || s.State == atlas.Lost {
+			continue
+		}
+		length, has := s.Remains.Length(feed.ID), map[*Machine]uint64{}
+		keepers := c.where(func(m *Machine) bool { return c.member(m) && slices.Contains(heir.Voters, m.ID()) })
+		for _, m := range keepers {
+			var end uint64
+			has[m], end = m.process.records(feed, s.ID)
+			length = max(length, end)
+		}
+		for _, m := range keepers {
+			if has[m] < length {
+				return fmt.Errorf("the cluster is settled, but %s lacks record %d of the %d that shelf %d has in %s", m, has[m], length, s.ID, feed.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// records counts those of a stream that a process has without a break, and those that it knows of.
+func (p *process) records(feed *atlas.Feed, id object.ShelfID) (unbroken, known uint64) {
+	for {
+		want := changefeed.Want{Shelf: id, From: changefeed.Position{Next: unbroken}, Bytes: changefeed.MaxPageBytes}
+		b := p.feeds.keeper.Answer(p.atlas, p.life.id, &changefeed.Question{Feed: feed.ID, Wants: []changefeed.Want{want}}, p.feedTime()).Batches[0]
+		if len(b.Records) == 0 {
+			return unbroken, b.To.Next
+		}
+		unbroken = b.To.Next
+	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ type feedTrial struct {
 	clients   *clients
 	rng       rng
 	creating  int
+	broken    bool // some machine's files have been
 	consumers []*Consumer
 }
 
@@ -44,6 +46,7 @@ func (ft *feedTrial) start(count int, length time.Duration) {
 		// One that sleeps through the faults needs all that repair has saved.
 		pauseAfter := pick(ft.rng, ft.rng.between(0, length/2), never/2)
 		ft.creating++
+		ft.troubleDisks(newRng(feed.Salt, feedStream), length)
 		for range 4 {
 			ft.cluster.After(ft.rng.between(0, length), ft.scrubAndErase)
 		}
@@ -56,6 +59,28 @@ func (ft *feedTrial) start(count int, length time.Duration) {
 					ft.creating--
 				})
 			})
+		})
+	}
+}
+
+// troubleDisks has the feeds' disks run low, stall or fail for a while, on few machines or on all.
+func (ft *feedTrial) troubleDisks(d rng, length time.Duration) {
+	c := ft.cluster
+	for range d.count(0, 3) {
+		start, share, kind := d.between(0, length), pick(d, 0.2, 0.6, 1), d.count(0, 2)
+		c.After(start, func() {
+			for _, m := range c.where(func(m *Machine) bool { return d.chance(share) && m.life.disk.feeds != nil }) {
+				mend := func() { m.feedsLack, m.feedsStall = 0, false }
+				switch {
+				case kind == 0:
+					m.SetFeedsLack(1 << 20)
+				case kind == 1 || ft.broken: // records that no disk could take would wait for a restart
+					m.StallFeeds(true)
+				default:
+					mend, ft.broken = m.BreakFeeds(), true
+				}
+				c.After(d.between(0, length-start), mend)
+			}
 		})
 	}
 }
@@ -88,6 +113,13 @@ func (ft *feedTrial) finish() error {
 			if !c.atlas.IsLost(gap.Shelf) && (gap.Reason != changefeed.Dropped || k.feed.MaxBytes == roomyFeed) {
 				return fmt.Errorf("%s has a gap that nothing explains: %+v", k.feed.Name, gap)
 			}
+		}
+	}
+	for _, k := range ft.consumers {
+		if k.feed.MaxBytes != roomyFeed {
+			continue
+		} else if err := cmp.Or(c.Settle(settleLimit), c.checkCopies(&k.feed)); err != nil {
+			return err
 		}
 	}
 	return nil

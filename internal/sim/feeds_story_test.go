@@ -255,7 +255,8 @@ func TestARecoveryLeavesAGap(t *testing.T) {
 	s.require(k.Snapshots == 2, "it has had %d snapshots", k.Snapshots)
 
 	s.feed = s.CreateFeed(atlas.Feed{Name: "later", Keep: time.Hour, MaxBytes: roomyFeed})
-	s.finish(s.Consume(s.feed, ConsumerOptions{Since: 1}), 0)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: s.Wall()}), 0)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: 1}), 0, changefeed.Dropped) // only for the time before the feed
 }
 
 func isOfGroup(m wire.Message, id object.ShelfID) bool {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -15,7 +17,13 @@ import (
 
 // feedFiles implements changefeed.Files. A power cut leaves the names as they are or as they were
 // at the last sync, and of each file what was synced and some more.
-type feedFiles struct{ named, durable map[string]*feedFile }
+type feedFiles struct {
+	named, durable map[string]*feedFile
+	// broken tears every write, and fails every sync.
+	broken bool
+}
+
+var errFeedFiles = errors.New("the feeds' folder is broken")
 
 type feedFile struct {
 	data   []byte
@@ -59,6 +67,10 @@ func (f *feedFiles) Append(name string, data []byte) error {
 	if f.named[name] == nil {
 		f.named[name] = &feedFile{}
 	}
+	if f.broken {
+		f.named[name].data = append(f.named[name].data, data[:len(data)/2]...)
+		return errFeedFiles
+	}
 	f.named[name].data = append(f.named[name].data, data...)
 	return nil
 }
@@ -82,6 +94,9 @@ func (f *feedFiles) Remove(name string) error {
 }
 
 func (f *feedFiles) Sync(names []string) error {
+	if f.broken {
+		return errFeedFiles
+	}
 	for _, name := range names {
 		f.named[name].synced = len(f.named[name].data)
 	}
@@ -128,7 +143,8 @@ func (p *process) maintainFeeds() {
 	if p.paused || p.machine.feedsStall {
 		return
 	}
-	if err := p.feeds.store.Maintain(p.atlas, p.feedTime(), math.MaxInt32); err != nil {
+	spare := cmp.Or(-p.machine.feedsLack, math.MaxInt32)
+	if err := p.feeds.store.Maintain(p.atlas, p.feedTime(), spare); err != nil && !errors.Is(err, errFeedFiles) {
 		violate("%s cannot maintain its feeds: %v", p.machine, err)
 	}
 }
@@ -147,7 +163,7 @@ func (p *process) repairFeeds(ask changefeed.Ask) {
 		if answer == nil {
 			return
 		}
-		if next := p.feeds.keeper.Give(ask, answer, p.feedTime()); next != nil {
+		if next := p.feeds.keeper.Give(ask, answer); next != nil {
 			p.repairFeeds(changefeed.Ask{To: ask.To, Question: next})
 		}
 	})
@@ -178,8 +194,18 @@ func (p *process) askKeeper(ask changefeed.Ask, done func(*changefeed.Answer)) {
 	})
 }
 
-// StallFeeds stops the machine from writing its feeds' records, or lets it again. Its log is not affected.
+// StallFeeds stops the machine from maintaining its feeds' files, or lets it again. Its log is not affected.
 func (m *Machine) StallFeeds(stalled bool) { m.feedsStall = stalled }
+
+// SetFeedsLack has the machine's disk lack some bytes of its reserve, whatever its feeds give up. With 0 it has room again.
+func (m *Machine) SetFeedsLack(bytes int64) { m.feedsLack = bytes }
+
+// BreakFeeds has all writes to the feeds' files of the machine's disk fail, until they are mended. Its log is not affected.
+func (m *Machine) BreakFeeds() (mend func()) {
+	files := m.life.disk.feeds
+	files.broken = true
+	return func() { files.broken = false }
+}
 
 // FeedBytes is the size of the feeds' files on the machine's disk.
 func (m *Machine) FeedBytes() (bytes int) {

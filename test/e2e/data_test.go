@@ -49,6 +49,7 @@ func TestBadCodeIsRevertedAndLaterChangesStay(t *testing.T) {
 	admin.types("history p/a", 1, "no change feed")
 	admin.types("txn --put p/a=10 --put p/b=20 --put p/c=30 --put p/d=40", 0, "") // before the feed
 	admin.types("feed create prices --prefix p/", 0, "")
+	since := " --since " + time.Now().UTC().Format(time.RFC3339Nano)
 	admin.types("call tally.add -w p/a", 0, "")
 	check(t, c.Deploy(within(t), "tally", "def add(objects, args):\n    for o in objects:\n        o.value = None if o.value == 40 else 0\n"))
 	admin.types("call tally.add -w p/a -w p/b -w p/c -w p/d -w p/new", 0, "")
@@ -59,7 +60,7 @@ func TestBadCodeIsRevertedAndLaterChangesStay(t *testing.T) {
 		t.Error(history)
 	}
 
-	const revert, all = "revert --prefix p/ --written-by tally@2 --since 1h", "txn --get p/a --get p/b --get p/c --get p/d --get p/new --json"
+	revert, all := "revert --prefix p/ --written-by tally@2"+since, "txn --get p/a --get p/b --get p/c --get p/d --get p/new --json"
 	values := func() (text string) {
 		var result client.TxnResult
 		check(t, json.Unmarshal([]byte(admin.types(all, 0, "")), &result))
@@ -73,13 +74,15 @@ func TestBadCodeIsRevertedAndLaterChangesStay(t *testing.T) {
 		code       int
 		says, want string
 	}{
+		{"revert --prefix p/ --written-by tally@2 --since 1h", 1, "does not reach back", "0;21;0;null;0;"},
+		{"revert --key= --operation " + later, 1, "--key is empty", "0;21;0;null;0;"},
 		{revert + " --dry-run", 0, "3 of 5 keys would be", "0;21;0;null;0;"},
 		{revert, 1, "2 keys are left", "11;21;0;40;null;"},
 		{revert, 1, "0 of 5 keys are", "11;21;0;40;null;"},
 		{"revert --key p/b --operation " + later, 0, "1 of 1", "11;0;0;40;null;"},
 		{"revert --prefix p/ --since 1h", 1, "add --until", "11;0;0;40;null;"},
 		{"revert --prefix p/ --written-by tally", 1, "add --since", "11;0;0;40;null;"},
-		{"revert --prefix p/ --since 1h --until 2100-01-01T00:00:00Z", 0, "3 of 5", "10;20;30;40;null;"},
+		{"revert --prefix p/" + since + " --until 2100-01-01T00:00:00Z", 0, "3 of 5", "10;20;30;40;null;"},
 	} {
 		admin.types(step.line, step.code, step.says)
 		if got := values(); got != step.want {

@@ -33,6 +33,7 @@ func revertAmidWrites(r *Run) {
 		numbers[i] = i
 	}
 	c.admin("PUT", "/v1/feeds/prices", `{"prefix":"price/"}`)
+	since := time.Now().UTC().Format(time.RFC3339Nano)
 	c.deploy("bad", badPrices)
 	c.deploy("good", "def put(objects, args):\n    objects[0].value = args\n")
 	failed := make([]bool, keys)
@@ -44,7 +45,7 @@ func revertAmidWrites(r *Run) {
 	rig.Kill(c.holder(key(1)))
 
 	revert := func(flags ...string) string {
-		_, output := c.Command(c.Awake()[0], append([]string{"revert", "--prefix", "price/", "--written-by", "bad", "--since", "1h"}, flags...)...)
+		_, output := c.Command(c.Awake()[0], append([]string{"revert", "--prefix", "price/", "--written-by", "bad", "--since", since}, flags...)...)
 		return output
 	}
 	revert("--dry-run") // which waits for the failover

@@ -13,6 +13,9 @@ import (
 const (
 	// FeedsSince is the cluster version that has change feeds.
 	FeedsSince format.Version = 2
+	// FeedDatesSince is the one in which feeds have a Birth, and their keepers tell each other more.
+	// A build that has it also hands its records over before it leaves, at any version.
+	FeedDatesSince format.Version = 3
 	// MaxFeeds bounds the work of one write, which every replica records once for each feed that has its key.
 	MaxFeeds = 16
 )
@@ -30,6 +33,16 @@ type Feed struct {
 	MaxBytes int64
 	// LostBefore are the shelves that had been lost when it was created, and so leave no gap in it.
 	LostBefore []object.ShelfID
+	// Birth is nil if it is older than FeedDatesSince.
+	Birth *FeedBirth `since:"3"`
+}
+
+// FeedBirth says from when a feed has every change.
+type FeedBirth struct {
+	// It was Asked for at one time, and every shelf had it At another.
+	Asked, At object.Millis
+	// In is the version that says so, and 0 until then.
+	In Version
 }
 
 // FeedReport is how far a shelf has come with the feeds.
@@ -81,7 +94,7 @@ func (a *Atlas) findFeed(is func(Feed) bool) *Feed {
 }
 
 // putFeed creates a feed, or changes the limits of the one with that name.
-func (a *Atlas) putFeed(f Feed) error {
+func (a *Atlas) putFeed(f Feed, now object.Millis) error {
 	switch known := a.FeedNamed(f.Name); {
 	case known != nil && known.Prefix != f.Prefix:
 		return fmt.Errorf("the feed %s has the prefix %q, which cannot change: remove it, or choose another name", f.Name, known.Prefix)
@@ -93,7 +106,10 @@ func (a *Atlas) putFeed(f Feed) error {
 	case a.Restoring():
 		return errors.New("a restore is under way, whose objects a feed would miss: wait until it has finished")
 	}
-	f.ID, f.LostBefore = a.Version, nil
+	f.ID, f.LostBefore, f.Birth = a.Version, nil, nil
+	if a.Format.InUse >= FeedDatesSince {
+		f.Birth = &FeedBirth{Asked: now}
+	}
 	for i := range a.Shelves {
 		if s := &a.Shelves[i]; s.State == Lost && !s.Recovering() {
 			f.LostBefore = append(f.LostBefore, s.ID)

@@ -28,6 +28,15 @@ func (c *Cursor) String() string {
 
 // ParseCursor checks one that a consumer has sent.
 func ParseCursor(text string, feed *atlas.Feed) (*Cursor, error) {
+	c, err := DecodeCursor(text)
+	if err == nil && (c.Feed != feed.ID || c.Salt != feed.Salt) {
+		return nil, ErrOtherFeed
+	}
+	return c, err
+}
+
+// DecodeCursor takes one of any feed.
+func DecodeCursor(text string) (*Cursor, error) {
 	errMangled := errors.New("that is not a cursor as a page has given it")
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(b) < crc32.Size {
@@ -42,10 +51,20 @@ func ParseCursor(text string, feed *atlas.Feed) (*Cursor, error) {
 	if _, err := c.UnmarshalMsg(b); err != nil {
 		return nil, errMangled
 	}
-	if c.Feed != feed.ID || c.Salt != feed.Salt {
-		return nil, ErrOtherFeed
-	}
 	return c, nil
+}
+
+// Reaches reports whether a consumer has come as far as another of the same feed, on every shelf.
+func (c *Cursor) Reaches(goal *Cursor) bool {
+	if c.Feed != goal.Feed || c.Snapshot != nil || len(c.Shelves) < len(goal.Shelves) {
+		return false
+	}
+	for i, wanted := range goal.Shelves {
+		if p := c.Shelves[i]; !p.Over && (wanted.Over || p.At.Next < wanted.At.Next) {
+			return false
+		}
+	}
+	return true
 }
 
 // InSnapshot reports whether the next page belongs to a snapshot.

@@ -2,7 +2,8 @@
 //
 //   - a consumer gets every committed write and delete after its cursor, or a gap in their place, and nothing else;
 //   - a snapshot is the feed's objects at one moment, and its cursor goes on from exactly there;
-//   - no operation ever waits for a feed, for its disk or for a consumer.
+//   - a record is as safe as its write, until its feed's limits end it;
+//   - no operation waits for a consumer. It waits for a feed's disk, or is refused, only if a record would otherwise be lost.
 //
 // # Making records
 //
@@ -18,13 +19,15 @@
 // Each proxy has a Store of files. It syncs them before the log that they came from is shortened or erased, so a record is
 // as safe as its entry. A stream's keepers are its shelf's replicas and, once that has retired, its successor's.
 // A keeper lacks records if it began from a snapshot, has inherited the stream, or has found a file damaged. So whoever
-// has records offers them to the keepers (repair.go), and drops a stream early only after they all have it.
+// has records offers them to the keepers (repair.go), and gives up no copy until most of them have vouched for theirs (copies.go).
+// A record that a replica makes is never left to the others unasked, since all replicas meet the same load at the same time.
 //
 // # Reading
 //
 // A Cursor has a number for each shelf. Since any keeper can serve from there, a failover or the loss of a region
 // does not disturb it. Any proxy makes a page, by asking the nearest keeper of each stream, and the others
 // if that one cannot help (read.go). It calls records lost only if every keeper that may have them denies it.
+// A start at some time has a gap unless a keeper can show that nothing since is missing (horizon.go).
 // A shelf's records come in order. Those of different shelves do not, so a consumer orders a key's changes by version.
 //
 // A snapshot is read from the parts of a cut, as a backup is (snapshot.go).

@@ -107,7 +107,7 @@ func (s *Store) erase(a *atlas.Atlas, flushed bool) error {
 		if e := eraserOf(a, seg.stream.Feed, seg.erased); len(e) > 0 {
 			searched += seg.size
 			if err := s.rewrite(seg, e); err != nil {
-				s.locked(func() { seg.damaged = true })
+				s.locked(func() { seg.damaged = seg.damaged || errors.Is(err, ErrDamaged) || errors.Is(err, ErrNoFile) })
 				return err
 			}
 		}
@@ -134,7 +134,9 @@ func (s *Store) rewrite(seg *segment, e eraser) error {
 	err = s.files.Rename(rewriteName, was.name())
 	s.locked(func() {
 		seg.edition++
-		seg.blocks, seg.size = blocks, int64(len(data))
+		if err == nil {
+			seg.blocks, seg.size = blocks, int64(len(data))
+		}
 	})
 	return errors.Join(err, s.files.Sync(nil))
 }
@@ -143,7 +145,7 @@ func (s *Store) rewrite(seg *segment, e eraser) error {
 func (s *Store) erasedCopy(seg, was *segment, e eraser) (data []byte, blocks []block, err error) {
 	old, err := s.blocksOf(seg, was)
 	var reader blockReader
-	found, whole := false, int64(0)
+	found, whole := was.torn, int64(0)
 	for _, b := range old {
 		r, err := reader.read(s.files, was.name(), b)
 		if err != nil {

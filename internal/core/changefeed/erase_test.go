@@ -12,7 +12,7 @@ func TestAnErasureCutsOffATornEnd(t *testing.T) {
 	b := newBench(t)
 	b.fill(0, 10)
 	_ = b.maintain(0)
-	b.add(theStream, 10, &Record{At: 1e12, Changes: []Change{{Key: []byte("customer"), Version: 1, Value: []byte(secret)}}})
+	b.add(theStream, 10, &Record{At: 1e12, Changes: []Change{{Key: []byte("customer"), Version: 1, Value: []byte(secret)}}}, b.limit)
 	_ = b.maintain(0)
 	holders := func() (names []string) {
 		for name, data := range b.files.data {

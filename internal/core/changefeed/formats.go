@@ -7,7 +7,7 @@ import (
 
 //go:generate go run -C ../../../tools ./encoders $PWD/formats.go formats_gen.go
 //msgp:tuple Record Change StreamID Span Position Filter Cursor Pace Progress Snapshot Parcels
-//msgp:tuple Question Want Offer Gift Answer Batch Survey LaneCount Reply
+//msgp:tuple Question Want Offer Horizon Gift Answer Batch Survey LaneCount Reply
 
 // Record is what one operation has changed under a feed's prefix. A decoded one shares the memory of its encoding.
 type Record struct {
@@ -143,10 +143,18 @@ type Want struct {
 	Untaken []Parcels
 }
 
-// Offer lists the records of a stream that its sender has.
+// Offer lists the records of a stream that its sender has, if only in its log.
 type Offer struct {
 	Stream StreamID
 	Spans  []Span
+	// Horizon tells of those before them.
+	Horizon *Horizon `since:"3"`
+}
+
+// Horizon says that a stream's records before End had all been made At some time.
+type Horizon struct {
+	End uint64
+	At  object.Millis
 }
 
 // Gift is consecutive records that a keeper has asked for.
@@ -169,9 +177,9 @@ type Status uint8
 // The statuses. From More on, the keeper could serve the want.
 const (
 	Unsure   Status = iota // it may be able to serve soon
-	Lacking                // it has nothing from there on
+	Lacking                // it has nothing from there on. A replica that hears its leader has come to Batch.To
 	Skipped                // it has nothing before Batch.To
-	Diverged               // its record of that number follows other records than the position does
+	Diverged               // its records before that number are not those that the position follows. It can go on from Batch.To
 	More
 	AtEnd        // as far as a replica knows that hears its leader
 	AtLeadersEnd // of the replica that serves the shelf, or of a part
@@ -203,7 +211,10 @@ type LaneCount struct {
 
 // Reply answers an offer.
 type Reply struct {
-	// Wanted may be empty. Complete says that the keeper has on its disk all of the offer that it would keep.
+	// Wanted may be empty. Complete says that the keeper has all of the offer that is within the feed's limits,
+	// in synced files or in its log, and means to keep it.
 	Wanted   Span
 	Complete bool
+	// Stuck says that its disk can take no more of the stream, and that too few others have it.
+	Stuck bool `since:"3"`
 }

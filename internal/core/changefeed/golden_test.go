@@ -16,6 +16,9 @@ func TestGoldenFeeds(t *testing.T) {
 		s.Line("an open segment: %s", seg.name())
 		seg.sealed = true
 		s.Line("a sealed segment: %s", seg.name())
+		if s.Version >= atlas.FeedDatesSince {
+			s.Line("a horizon: %s", Horizon{3, 4}.name(seg.stream))
+		}
 		block, _ := encodeBlock(nil, &run{seg.Span, 5, []byte("records")})
 		s.Line("a block: %x", block)
 		s.Line("a sum: %x", shelf.NextSum(1, object.NewOpID(2, 3, 4), 5))

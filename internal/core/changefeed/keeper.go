@@ -20,15 +20,13 @@ type Keeper struct {
 	mu       sync.Mutex
 	images   map[imageID]*image
 	supplies map[StreamID]supply
-	// spare has, for each stream that this proxy need not keep, since when each of its keepers has had it all.
-	spare map[StreamID]map[object.ProxyID]object.Millis
 }
 
 // NewKeeper returns a proxy's keeper.
 func NewKeeper(self object.ProxyID, store *Store, part func(atlas.Version, object.ShelfID) *backup.Part) *Keeper {
 	return &Keeper{
 		self: self, store: store, part: part,
-		images: map[imageID]*image{}, supplies: map[StreamID]supply{}, spare: map[StreamID]map[object.ProxyID]object.Millis{},
+		images: map[imageID]*image{}, supplies: map[StreamID]supply{},
 	}
 }
 
@@ -59,7 +57,11 @@ func (k *Keeper) serve(a *atlas.Atlas, q *Question, w *Want, now object.Millis) 
 	case feed == nil:
 		return Batch{Status: Unsure}
 	case q.Kind == Positions:
-		return k.store.seek(feed, id, q.Since, now)
+		b := k.store.seek(a, id, q.Since)
+		if (b.Status < More || q.Since == Oldest && b.To.Next > 0) && k.supplied(id, now) {
+			b.Status = Unsure
+		}
+		return b
 	case q.Kind == Records:
 		b := k.store.read(id, w, &q.Filter)
 		if b.Status < More && k.supplied(id, now) {
@@ -92,7 +94,7 @@ func keepers(a *atlas.Atlas, id object.ShelfID) []object.ProxyID {
 	return nil
 }
 
-// sources lists the proxies that may have a shelf's records: its keepers, and those that were so lately.
+// sources lists the proxies that may have a shelf's records: its keepers, those that were so lately, and those that wait to leave.
 func sources(a *atlas.Atlas, id object.ShelfID) (ids []object.ProxyID) {
 	for hops, s := 0, a.Shelf(id); s != nil && hops < len(a.Shelves); hops, s = hops+1, a.Shelf(s.Successor) {
 		ids = append(append(ids, s.Voters...), s.Former...)
@@ -101,6 +103,11 @@ func sources(a *atlas.Atlas, id object.ShelfID) (ids []object.ProxyID) {
 		}
 		if !s.Ended() {
 			break
+		}
+	}
+	for i := range a.Proxies {
+		if a.Proxies[i].State == atlas.Leaving {
+			ids = append(ids, a.Proxies[i].ID)
 		}
 	}
 	slices.Sort(ids)

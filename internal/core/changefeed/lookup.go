@@ -139,18 +139,27 @@ func (s *Store) read(id StreamID, w *Want, filter *Filter) Batch {
 func (s *Store) beyond(id StreamID, at Position) (Status, Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var held spans
+	var held, owed spans
 	if st := s.streams[id]; st != nil {
-		held = st.held
+		held, owed = st.held, st.owed
 	}
 	head, _ := s.head(id)
+	behind := max(head.Length, head.Drafted) < at.Next && !held.has(at.Next-1)
 	switch next, found := held.after(at.Next); {
 	case held.has(at.Next): // it has just come
 		return More, at
+	case len(owed.without(Span{0, at.Next})) > 0: // the log has some
+		return Unsure, at
 	case found:
 		return Skipped, Position{Next: next}
 	case head.Length > at.Next:
 		return Skipped, Position{Next: head.Length}
+	case head.Length == at.Next && at.Sum != 0 && at.Sum != head.Sum:
+		return Diverged, at
+	case head.Leads && behind:
+		return Diverged, Position{Next: head.Length}
+	case head.InTouch && behind:
+		return Lacking, Position{Next: head.Length}
 	case head.Leads:
 		return AtLeadersEnd, at
 	case head.InTouch:
@@ -160,9 +169,9 @@ func (s *Store) beyond(id StreamID, at Position) (Status, Position) {
 }
 
 // seek answers a want of a position: that of the first record which is dated at or after some time, or else of the end.
-// It says Skipped if records from since then may have been dropped.
-func (s *Store) seek(feed *atlas.Feed, id StreamID, since, now object.Millis) Batch {
-	from, oldest, known := s.seekRoughly(id, since)
+// It says Skipped unless it can show that all records before that are older.
+func (s *Store) seek(a *atlas.Atlas, id StreamID, since object.Millis) Batch {
+	from, known := s.seekRoughly(id, since, finalLength(a, id))
 	if !known {
 		return Batch{Status: Lacking}
 	}
@@ -172,31 +181,30 @@ func (s *Store) seek(feed *atlas.Feed, id StreamID, since, now object.Millis) Ba
 		}
 		return r.At < since
 	})
-	switch {
-	case err != nil && !errors.Is(err, errNotHeld):
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if since == Oldest && from == endless { // the oldest that the feed should have
+		since = max(s.past-keep(a.Feed(id.Feed)), 1)
+	}
+	switch st := s.streams[id]; {
+	case err != nil && !errors.Is(err, errNotHeld), since != Now && st != nil && len(st.owed) > 0:
 		return Batch{Status: Unsure}
-	case from > 0 && from == oldest && since <= now && (now-since > keep(feed) || s.mayHaveMadeRoom(feed, since)):
+	case since != Oldest && since != Now && !st.older(from, since):
 		return Batch{Status: Skipped, To: Position{Next: from}}
 	}
 	return Batch{Status: More, To: Position{Next: from}}
 }
 
-// mayHaveMadeRoom reports whether records from some time on may have been dropped for room. Those of all streams go oldest first.
-func (s *Store) mayHaveMadeRoom(feed *atlas.Feed, since object.Millis) bool {
-	older := s.segments(func(seg *segment) bool { return seg.stream.Feed == feed.ID && seg.newest < since })
-	return len(older) == 0 && s.Sizes()[feed.ID] > feed.MaxBytes/2
-}
-
-// seekRoughly is seek to within a segment, without the disk. It also returns the first number that is held, or else the end.
-func (s *Store) seekRoughly(id StreamID, since object.Millis) (from, oldest uint64, known bool) {
+// seekRoughly is seek to within a segment, without the disk.
+func (s *Store) seekRoughly(id StreamID, since object.Millis, final uint64) (from uint64, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	head, known := s.head(id)
 	st := s.streams[id]
-	if st == nil || len(st.held) == 0 {
-		return head.Length, head.Length, known
+	if st == nil || len(st.held) == 0 || final == endless {
+		return max(head.Length, final), known || final > 0
 	}
-	from = max(head.Length, st.held[len(st.held)-1].End)
+	from = max(head.Length, final, st.held[len(st.held)-1].End)
 	for _, r := range st.unwritten {
 		if r.newest >= since {
 			from = min(from, r.First)
@@ -207,5 +215,5 @@ func (s *Store) seekRoughly(id StreamID, since object.Millis) (from, oldest uint
 			from = min(from, seg.First)
 		}
 	}
-	return from, st.held[0].First, true
+	return from, true
 }

@@ -28,7 +28,7 @@ type Page struct {
 	Spoiled error
 }
 
-// Gap stands for changes of one shelf that the consumer will not get.
+// Gap stands for changes of one shelf that the consumer will not get. Shelf 0 is for those of all, from before the feed.
 type Gap struct {
 	Shelf  object.ShelfID
 	Reason Reason
@@ -76,10 +76,11 @@ type Read struct {
 type task struct {
 	Want
 	*Progress
-	unasked []object.ProxyID // nearest first
-	awaited []object.ProxyID // those of its sources that should answer, and have not
-	heard   []Batch
-	settled bool
+	unasked   []object.ProxyID // nearest first
+	awaited   []object.ProxyID // those of its sources that should answer, and have not
+	heard     []Batch
+	ofKeepers []Batch // those of heard that keepers have sent
+	settled   bool
 }
 
 // Read begins the page after a cursor, which it leaves as it is.
@@ -206,8 +207,15 @@ func (r *Read) Hear(asked Ask, answer *Answer) {
 			t.settled = true
 			t.heard = []Batch{*b}
 			r.take(t, b)
+		case b.Status == AtEnd && r.rounds == 1: // the leader is asked only for the rest
+			r.take(t, b)
+			t.From = t.At
+			fallthrough
 		default:
 			t.heard = append(t.heard, *b)
+			if slices.Contains(keepers(r.Atlas, t.Shelf), asked.To) {
+				t.ofKeepers = append(t.ofKeepers, *b)
+			}
 		}
 	}
 }
@@ -220,6 +228,8 @@ func (r *Read) Settled() bool {
 func (r *Read) settles(t *task, b *Batch) bool {
 	switch {
 	case b.Status < More || r.question.Kind == Positions:
+		return false
+	case b.Status == AtEnd && r.FromLeaders && !r.Atlas.Shelf(t.Shelf).Ended():
 		return false
 	case b.Status == More || b.To != t.From || r.question.Kind != Records:
 		return true
@@ -245,7 +255,7 @@ func (r *Read) take(t *task, b *Batch) {
 	if b.Status == More {
 		t.Appetite = uint8(bits.Len(uint(r.Bytes)))
 	}
-	r.page.More = r.page.More || b.Status == More || b.Status == AtEnd && r.FromLeaders
+	r.page.More = r.page.More || b.Status == More || b.To.Next < r.Atlas.Shelf(t.Shelf).Remains.Length(r.Feed.ID)
 	if r.question.Kind == Objects {
 		t.Copied, t.Copying = b.To.Next, b.Status == More
 	} else {
@@ -266,6 +276,9 @@ func (r *Read) Page() *Page {
 			r.page.Unreached = append(r.page.Unreached, t.Shelf)
 		}
 	}
+	if r.question.Kind == Positions && r.precedesFeed() {
+		r.page.Gaps = append(r.page.Gaps, Gap{Reason: Dropped})
+	}
 	if r.question.Kind == Surveys && r.page.Spoiled == nil && r.Settled() {
 		r.page.Spoiled = r.endSurvey()
 	}
@@ -282,8 +295,8 @@ func (r *Read) skip(t *task) bool {
 	}
 	resume := s.Remains.Length(r.Feed.ID)
 	for _, b := range t.heard {
-		if b.Status == Diverged {
-			t.At.Sum = 0
+		if b.Status == Diverged && (b.To.Next == t.At.Next || r.beyondAll(t)) {
+			t.At = Position{Next: b.To.Next}
 			r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Rewound})
 			return true
 		}
@@ -297,4 +310,21 @@ func (r *Read) skip(t *task) bool {
 	r.page.Gaps = append(r.page.Gaps, Gap{t.Shelf, Dropped, resume - t.At.Next})
 	t.At = Position{Next: resume}
 	return true
+}
+
+// beyondAll reports whether a cursor has passed the end of a stream by the word of all its keepers. One leader's may be out of date.
+func (r *Read) beyondAll(t *task) bool {
+	behind := func(b Batch) bool { return b.To.Next < t.At.Next }
+	return r.mostKeepers(t, behind) && !slices.ContainsFunc(t.ofKeepers, func(b Batch) bool { return !behind(b) })
+}
+
+// mostKeepers reports whether most of a stream's keepers have sent some kind of batch.
+func (r *Read) mostKeepers(t *task, say func(Batch) bool) bool {
+	count := 0
+	for _, b := range t.ofKeepers {
+		if say(b) {
+			count++
+		}
+	}
+	return 2*count > len(keepers(r.Atlas, t.Shelf))
 }

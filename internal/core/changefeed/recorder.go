@@ -1,6 +1,10 @@
 package changefeed
 
 import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/patch"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -11,15 +15,16 @@ type Recorder struct {
 	store   *Store
 	record  Record
 	scratch []byte
-	headed  bool // the store has some heads
+	limit   int // of the bytes that may wait
 }
 
 // NewRecorder takes a store, or nil.
-func NewRecorder(store *Store) *Recorder { return &Recorder{store: store} }
+func NewRecorder(store *Store) *Recorder { return &Recorder{store: store, limit: maxUnwritten} }
 
 // Attach records what is published in a committed state from now on.
-func (r *Recorder) Attach(state *shelf.State) {
+func (r *Recorder) Attach(state *shelf.State, scale env.Scale) {
 	if r.store != nil {
+		r.limit = scale.Of(maxUnwritten)
 		state.OnPublish(func(s *shelf.Stream, p *shelf.Publication, writes []shelf.Written) { r.add(state.ID, s, p, writes) })
 	}
 }
@@ -41,16 +46,53 @@ func (r *Recorder) add(id object.ShelfID, stream *shelf.Stream, p *shelf.Publica
 			Value: w.After.JSON, Replaced: old[head : len(old)-tail], Head: head, Tail: tail,
 		})
 	}
-	r.store.add(StreamID{stream.Feed, id}, stream.Length-1, &r.record)
+	r.store.add(StreamID{stream.Feed, id}, stream.Length-1, &r.record, r.limit)
 	clear(r.record.Changes)
 	r.scratch = names
 }
 
-// SetHeads lists the streams of this proxy's replicas.
-func (r *Recorder) SetHeads(heads []Head) {
-	if r.store != nil && (r.headed || len(heads) > 0) {
-		r.headed = len(heads) > 0
-		r.store.setHeads(heads)
+// SetHeads lists the streams of this proxy's replicas, and tells a time that has surely come.
+func (r *Recorder) SetHeads(heads []Head, past object.Millis) {
+	if r.store != nil {
+		r.store.setHeads(heads, past)
+	}
+}
+
+// Forget discards the records of a shelf whose log here has turned out to be of another history.
+func (r *Recorder) Forget(id object.ShelfID) {
+	r.locked(func(s *Store) {
+		for _, st := range s.streams {
+			if st.id.Shelf == id {
+				st.discard()
+			}
+		}
+	})
+}
+
+// Refuses reports whether a shelf must make no more records for now. See Refusal.
+func (r *Recorder) Refuses(a *atlas.Atlas, state *shelf.State) (refuses bool) {
+	r.locked(func(s *Store) {
+		refuses = slices.ContainsFunc(state.Feeding.Streams, func(st shelf.Stream) bool { return s.refuses(a, StreamID{st.Feed, state.ID}) })
+	})
+	return refuses
+}
+
+// Copied reports whether enough others have this proxy's records: most keepers if it is leaving, and otherwise all that are up.
+func (r *Recorder) Copied(a *atlas.Atlas, self object.ProxyID) bool {
+	copied := true
+	r.locked(func(s *Store) {
+		if a.Proxy(self).State == atlas.Leaving {
+			copied = s.handedOver(a)
+		} else {
+			copied = s.settled(a, self)
+		}
+	})
+	return copied
+}
+
+func (r *Recorder) locked(do func(*Store)) {
+	if r.store != nil {
+		r.store.locked(func() { do(r.store) })
 	}
 }
 
@@ -62,8 +104,10 @@ func (r *Recorder) AskSync() Ticket {
 	return r.store.askSync()
 }
 
-// Synced reports whether the sync that a ticket stands for is over.
-func (r *Recorder) Synced(t Ticket) bool { return t == 0 || r.store.hasSynced(t) }
+// Synced reports whether a shelf's records from before a ticket are all on the disk.
+func (r *Recorder) Synced(id object.ShelfID, t Ticket) bool {
+	return t == 0 || r.store.hasSynced(id, t)
+}
 
 // Barrier remembers the last sync that Secure has asked for.
 type Barrier struct {
@@ -80,5 +124,5 @@ func (r *Recorder) Secure(b *Barrier, state *shelf.State) bool {
 	if records != b.records {
 		*b = Barrier{records, r.AskSync()}
 	}
-	return r.Synced(b.ticket)
+	return r.Synced(state.ID, b.ticket)
 }

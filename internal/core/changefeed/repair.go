@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -20,34 +21,32 @@ const (
 	GiftBytes = 1 << 20
 	// supplyLease is how long a keeper waits for a gift before it turns to another proxy.
 	supplyLease object.Millis = 5000
-	// spareFor is how long a former keeper holds on to a stream that all its keepers have. A reader's atlas may be that old.
-	spareFor object.Millis = 30_000
 )
 
 // Ask is a question, and whom to put it to.
 type Ask struct {
 	To       object.ProxyID
 	Question *Question
+	round    round // of its offers
 }
 
-// supply is the proxy from which a keeper has last wanted records of a stream.
+// supply is the proxy that has last given a keeper records of a stream, and when any were last wanted.
 type supply struct {
-	from   object.ProxyID
-	at     object.Millis
-	ticket Ticket // for the last gift
+	from          object.ProxyID
+	given, wanted object.Millis
+}
+
+func (s supply) takes(from object.ProxyID, now object.Millis) bool {
+	return s.from == from || passed(s.given, now, supplyLease)
 }
 
 // Offers begins a round of repair. Each answer goes to Give.
 func (k *Keeper) Offers(a *atlas.Atlas, now object.Millis) []Ask {
 	k.dropImages(a)
 	questions := map[object.ProxyID]*Question{}
-	for _, offer := range k.store.offers() {
-		ids := keepers(a, offer.Stream.Shelf)
-		if a.IsLost(offer.Stream.Shelf) || k.handedOver(offer.Stream, ids, now) {
-			k.store.discard(offer.Stream)
-			continue
-		}
-		for _, id := range ids {
+	offers, round := k.store.beginRound(a, k.self, now)
+	for _, offer := range offers {
+		for _, id := range keepers(a, offer.Stream.Shelf) {
 			if id == k.self || a.Proxy(id).State != atlas.Up {
 				continue
 			}
@@ -57,60 +56,83 @@ func (k *Keeper) Offers(a *atlas.Atlas, now object.Millis) []Ask {
 			questions[id].Offers = append(questions[id].Offers, offer)
 		}
 	}
-	return inOrder(questions)
-}
-
-func inOrder(questions map[object.ProxyID]*Question) (asks []Ask) {
-	for _, id := range slices.Sorted(maps.Keys(questions)) {
-		asks = append(asks, Ask{id, questions[id]})
+	asks := inOrder(questions)
+	for i := range asks {
+		asks[i].round = round
 	}
 	return asks
 }
 
-func (s *Store) offers() (offers []Offer) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, st := range s.sorted() {
-		if len(st.held) > 0 {
-			offers = append(offers, Offer{st.id, slices.Clone(st.held)})
-		}
+func inOrder(questions map[object.ProxyID]*Question) (asks []Ask) {
+	for _, id := range slices.Sorted(maps.Keys(questions)) {
+		asks = append(asks, Ask{To: id, Question: questions[id]})
 	}
-	return offers
+	return asks
 }
 
-// handedOver reports whether all the keepers of a stream have long had it, and this proxy is none of them.
-func (k *Keeper) handedOver(id StreamID, keepers []object.ProxyID, now object.Millis) bool {
-	var replicates bool
-	k.store.locked(func() { _, replicates = k.store.head(id) })
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if replicates || len(keepers) == 0 || slices.Contains(keepers, k.self) {
-		delete(k.spare, id)
-		return false
+func (s *Store) beginRound(a *atlas.Atlas, self object.ProxyID, now object.Millis) (offers []Offer, _ round) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.round++
+	s.inherit(a, self)
+	for _, st := range s.sorted() {
+		head, replicates := s.head(st.id)
+		keeps := slices.Contains(keepers(a, st.id.Shelf), self)
+		if keeps {
+			st.keptIn = s.round
+		}
+		st.length = max(st.length, head.Length, finalLength(a, st.id))
+		if s.mostHave(a, st, st.offeredOwed, max(s.round, 2)-2) {
+			st.owed = st.owed.without(st.offeredOwed...)
+		}
+		spare := !keeps && !replicates && len(st.owed) == 0 && (len(st.held) == 0 || s.allHaveLongHad(a, st))
+		if spare || a.IsLost(st.id.Shelf) && len(st.held)+len(st.owed) > 0 {
+			st.discard()
+			continue
+		}
+		st.learn(Horizon{st.start(), max(now, s.past)})
+		if offer := st.offer(a); len(st.held)+len(st.owed) > 0 || offer.Horizon != nil {
+			offers = append(offers, offer)
+		}
+		st.offerEnd = head.Length
 	}
-	if k.spare[id] == nil {
-		k.spare[id] = map[object.ProxyID]object.Millis{}
+	return offers, s.round
+}
+
+// offer also names the records that are owed. They cannot be given, but the keepers can vouch for them.
+func (st *stream) offer(a *atlas.Atlas) Offer {
+	all, fresh := slices.Clone(st.held), Span{cmp.Or(st.offerEnd, math.MaxUint64), math.MaxUint64}
+	for _, owed := range st.owed {
+		all.add(owed)
 	}
-	lacks := func(keeper object.ProxyID) bool {
-		since, complete := k.spare[id][keeper]
-		return !complete || now-since < spareFor
+	st.offeredOwed = st.owed.without(fresh)
+	offer := Offer{Stream: st.id, Spans: all.without(fresh)}
+	if st.horizon.End > 0 && a.Format.InUse >= atlas.FeedDatesSince {
+		offer.Horizon = new(st.horizon)
 	}
-	if slices.ContainsFunc(keepers, lacks) {
-		return false
+	return offer
+}
+
+// inherit makes the streams of ended shelves that this proxy keeps, since they need horizons even if no record is left.
+func (s *Store) inherit(a *atlas.Atlas, self object.ProxyID) {
+	for i := range a.Shelves {
+		for _, feed := range a.Feeds {
+			if id := (StreamID{feed.ID, a.Shelves[i].ID}); finalLength(a, id) > 0 && slices.Contains(keepers(a, id.Shelf), self) {
+				s.stream(id)
+			}
+		}
 	}
-	delete(k.spare, id)
-	return true
 }
 
 // Give takes the answer to some offers. It returns the next question for that keeper, or nil if it wants nothing.
-func (k *Keeper) Give(asked Ask, answer *Answer, now object.Millis) *Question {
+func (k *Keeper) Give(asked Ask, answer *Answer) *Question {
 	offers := asked.Question.Offers
 	if len(answer.Replies) != len(offers) {
 		return nil
 	}
 	next, room := &Question{}, GiftBytes
 	for i, reply := range answer.Replies {
-		k.noteReply(offers[i].Stream, asked.To, reply.Complete, now)
+		k.store.noteReply(&offers[i], asked.round, asked.To, reply)
 		if reply.Wanted.Empty() {
 			continue
 		}
@@ -124,16 +146,6 @@ func (k *Keeper) Give(asked Ask, answer *Answer, now object.Millis) *Question {
 		return nil
 	}
 	return next
-}
-
-func (k *Keeper) noteReply(id StreamID, keeper object.ProxyID, complete bool, now object.Millis) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if _, known := k.spare[id][keeper]; !complete {
-		delete(k.spare[id], keeper)
-	} else if !known && k.spare[id] != nil {
-		k.spare[id][keeper] = now
-	}
 }
 
 func (s *Store) gift(id StreamID, wanted Span, bytes int) Gift {
@@ -151,14 +163,14 @@ func (s *Store) gift(id StreamID, wanted Span, bytes int) Gift {
 func (k *Keeper) accept(from object.ProxyID, gift *Gift, now object.Millis) {
 	number := gift.First
 	_ = Each(gift.Records, func(r *Record, _ []byte) bool { // the rest is still wanted
-		k.store.add(gift.Stream, number, r)
 		number++
-		return true
+		return k.store.addGift(gift.Stream, number-1, r)
 	})
-	ticket := k.store.askSync()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.supplies[gift.Stream] = supply{from, now, ticket}
+	if k.supplies[gift.Stream].takes(from, now) {
+		k.supplies[gift.Stream] = supply{from, now, now}
+	}
 }
 
 // consider replies to an offer.
@@ -167,35 +179,44 @@ func (k *Keeper) consider(a *atlas.Atlas, from object.ProxyID, offer *Offer, now
 	if a.Feed(id.Feed) == nil || !slices.Contains(keepers(a, id.Shelf), k.self) {
 		return Reply{}
 	}
-	lacking, wanted := k.store.lacking(offer, a.Shelf(id.Shelf).Ended())
+	reply := k.store.reply(a, offer)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	last := k.supplies[id]
-	if len(wanted) == 0 || last.from != from && !passed(last.at, now, supplyLease) {
-		return Reply{Complete: len(lacking) == 0 && k.store.hasSynced(last.ticket)}
+	if last := k.supplies[id]; !last.takes(from, now) {
+		reply.Wanted = Span{}
+	} else if !reply.Wanted.Empty() {
+		k.supplies[id] = supply{last.from, last.given, now}
 	}
-	k.supplies[id] = supply{from, now, last.ticket}
-	return Reply{Wanted: wanted[0]}
+	return reply
 }
 
-// lacking returns the records of an offer that the store would keep and lacks, and those of them that no replica here will make.
-func (s *Store) lacking(offer *Offer, ended bool) (all, wanted spans) {
+// reply wants the first records of an offer that the store would keep and lacks, unless a replica here will make them.
+func (s *Store) reply(a *atlas.Atlas, offer *Offer) Reply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all = offer.Spans
-	if st := s.streams[offer.Stream]; st != nil {
-		all = all.without(st.held...).without(Span{0, st.floor})
+	st := s.stream(offer.Stream)
+	st.keptIn = s.round
+	if offer.Horizon != nil {
+		st.learn(*offer.Horizon)
 	}
-	if ended {
-		return all, all
+	if s.disk.short || s.disk.failing {
+		return Reply{Stuck: s.stuck(a, st)}
 	}
-	head, _ := s.head(offer.Stream)
-	return all, all.without(Span{head.Length, math.MaxUint64})
+	lacking := spans(offer.Spans).without(st.held...).without(Span{0, st.floor})
+	damaged := slices.ContainsFunc(st.segments, func(seg *segment) bool { return seg.damaged })
+	reply := Reply{Complete: len(lacking) == 0 && !damaged && s.synced >= st.gifted}
+	if head, _ := s.head(st.id); !a.Shelf(st.id.Shelf).Ended() {
+		lacking = lacking.without(Span{head.Length, math.MaxUint64})
+	}
+	if len(lacking) > 0 {
+		reply.Wanted = lacking[0]
+	}
+	return reply
 }
 
 // supplied reports whether records of a stream are on their way here.
 func (k *Keeper) supplied(id StreamID, now object.Millis) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return !passed(k.supplies[id].at, now, supplyLease)
+	return !passed(k.supplies[id].wanted, now, supplyLease)
 }

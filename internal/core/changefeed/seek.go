@@ -1,11 +1,9 @@
 package changefeed
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -22,9 +20,8 @@ func (reader Reader) Seek(filter Filter, since object.Millis) *Read {
 	r.page.More = true
 	for i := range r.Atlas.Shelves {
 		switch s := &r.Atlas.Shelves[i]; {
-		case s.State == atlas.Lost: // nothing says when, so a consumer that asks for a time is told
-			r.progress(s.ID).Over = !s.Recovering() && (since == Oldest || since == Now)
-		case s.State == atlas.Retired && (since == Now || s.Remains.Length(r.Feed.ID) == 0):
+		case s.Recovering():
+		case s.Ended() && (since == Now || finalLength(r.Atlas, StreamID{r.Feed.ID, s.ID}) == 0 || slices.Contains(r.Feed.LostBefore, s.ID)):
 			r.progress(s.ID).Over = true
 		default:
 			r.add(Want{Shelf: s.ID})
@@ -36,21 +33,47 @@ func (reader Reader) Seek(filter Filter, since object.Millis) *Read {
 // place chooses among the positions that a stream's sources have named. A stream that nobody can place is read
 // from its first record, since an early start costs only repeats or a gap, where a late one would hide changes.
 func (r *Read) place(t *task) {
-	doubtful := len(t.awaited) > 0 || slices.ContainsFunc(t.heard, func(b Batch) bool { return b.Status == Unsure })
-	placed := slices.DeleteFunc(t.heard, func(b Batch) bool { return b.Status != More && b.Status != Skipped })
-	slices.SortFunc(placed, func(a, b Batch) int {
-		return cmp.Or(cmp.Compare(a.To.Next, b.To.Next), cmp.Compare(b.Status, a.Status))
-	})
+	doubtful := r.outdated || len(t.awaited) > 0 || len(t.positions(Unsure)) > 0
+	shown, skipped := t.positions(More), t.positions(Skipped)
+	if r.question.Since == Oldest && !r.Atlas.IsLost(t.Shelf) { // an earlier build says Skipped of what has expired
+		shown = append(shown, skipped...)
+	}
 	switch since := r.question.Since; {
-	case len(placed) > 0 && since == Now:
-		t.At = placed[len(placed)-1].To
-	case doubtful && 2*len(placed) <= len(keepers(r.Atlas, t.Shelf)):
-	case len(placed) == 0:
+	case r.Atlas.IsLost(t.Shelf): // unless it is over, the next page has its gap
+		t.Over = slices.Contains(shown, endless)
+	case len(shown) > 0 && since == Now:
+		t.At.Next = slices.Max(shown)
+	case doubtful && since == Oldest && !r.mostKeepers(t, func(b Batch) bool { return b.Status == More || b.Status == Skipped }):
+	case len(shown) > 0:
+		t.At.Next = slices.Min(shown)
+	case since == Oldest:
 		t.At.Next = r.Atlas.Shelf(t.Shelf).Remains.Length(r.Feed.ID)
-	default:
-		t.At = placed[0].To
-		if placed[0].Status == Skipped && since != Oldest {
-			r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Dropped})
+	case len(skipped) > 0 && !doubtful:
+		t.At.Next = slices.Min(skipped)
+		r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Dropped})
+	}
+}
+
+// positions lists those that have come with some status.
+func (t *task) positions(status Status) (numbers []uint64) {
+	for _, b := range t.heard {
+		if b.Status == status {
+			numbers = append(numbers, b.To.Next)
 		}
 	}
+	return numbers
+}
+
+// precedesFeed reports whether a consumer has asked for a time from which the feed cannot show to have had every change.
+// If the feed's birth has no date, or one that its own changes belie, it takes a change that is older than that time.
+func (r *Read) precedesFeed() bool {
+	switch since, birth := r.question.Since, r.Feed.Birth; {
+	case since == Oldest || since == Now:
+		return false
+	case birth != nil && since >= birth.Asked:
+		return birth.In == 0 || since < birth.At
+	}
+	return !slices.ContainsFunc(r.tasks, func(t *task) bool {
+		return slices.ContainsFunc(t.positions(More), func(number uint64) bool { return number > 0 })
+	})
 }

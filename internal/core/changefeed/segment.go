@@ -12,7 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// Files is a folder. ReadAt may be called by any goroutine, and the rest by one at a time.
+// Files is a folder. Any goroutine may use it, but no two change one file at once.
 type Files interface {
 	// List returns each file's size.
 	List() (map[string]int64, error)
@@ -48,6 +48,7 @@ type segment struct {
 	opened   object.Millis // when it got its first block
 	unsynced bool
 	damaged  bool
+	torn     bool          // a write has failed, so its file may go on beyond its size
 	erased   atlas.Version // the last erasure that it is known to have had
 	edition  int           // is odd while its file is being replaced
 }

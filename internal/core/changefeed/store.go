@@ -13,17 +13,20 @@ import (
 const (
 	// blockBytes is how many bytes of records fill a block.
 	blockBytes = 256 << 10
-	// maxUnwritten bounds the records that wait for a slow disk. Further ones are left for repair to bring.
+	// maxUnwritten bounds the records that wait for the disk. Whoever makes a further one must write some first.
 	maxUnwritten = 64 << 20
 )
 
 // Store has a proxy's records.
 //
-// The core adds records, any goroutine reads them, and one calls Maintain, which alone changes files. They share one lock,
-// which nobody holds while using the disk. So a reader may find that its file has just gone, and then says that it is Unsure.
+// The core adds records, any goroutine reads them, and one calls Maintain. They share one lock, which nobody holds
+// while using the disk. So a reader may find that its file has just gone, and then says that it is Unsure.
+// Files are changed by Maintain, but the core writes blocks too if that falls behind. The writer's lock is for that, and is taken first.
+// Sealing and erasing need it not, since they touch only segments that the writer's atlas and time have closed.
 //
 // Invariants:
-//   - A stream's held numbers are those of its segments and its unwritten runs, of which no two overlap.
+//   - A stream's held numbers are those of its segments and its unwritten runs, of which no two overlap. A void one has none.
+//   - Each record that a replica here has made is held or owed, unless it has been synced, or dropped on purpose.
 //   - The bytes of a run never change, though more may be appended.
 type Store struct {
 	files Files
@@ -34,10 +37,21 @@ type Store struct {
 	unwritten     int // bytes
 	asked, synced Ticket
 	erased        atlas.Version
+	past          object.Millis // see env.Env.Past
+	round         round
+	disk          diskState
+
+	writer struct {
+		sync.Mutex
+		// atlas and now are those of the last Maintain.
+		atlas   *atlas.Atlas
+		now     object.Millis
+		scratch []byte
+		litter  string // a file that a failed write may have left
+	}
 
 	// These are Maintain's own.
 	flushed, thinned object.Millis
-	scratch          []byte
 }
 
 // Ticket stands for a sync that has been asked for.
@@ -47,6 +61,9 @@ type Ticket uint64
 type Head struct {
 	Stream StreamID
 	Length uint64
+	Sum    uint32
+	// Drafted is a leader's length with the records that have yet to commit.
+	Drafted uint64
 	// InTouch is set if it has lately heard from its group, and Leads if it serves the shelf.
 	InTouch, Leads bool
 }
@@ -57,13 +74,30 @@ type stream struct {
 	segments  []*segment // ascending
 	unwritten []*run
 	lastRun   int // the bytes of the last that was written
-	// floor is the end of the last segment that was dropped for its age or for room. Nothing before it is wanted back.
+	// floor is the end of the last segment that was dropped for its feed's limits. Nothing before it is wanted back.
 	floor uint64
+	// owed are the records that the disk has failed to take. The log is kept until they have come by repair, or most
+	// keepers have vouched for them since. A restart makes them again. offeredOwed are those that were in the last offer.
+	owed, offeredOwed spans
+	// length is the most records that it is known to have had.
+	length                uint64
+	horizon, savedHorizon Horizon
+	// void is set from a discard until the files are gone.
+	void bool
+	// gifted stands for the sync of the last record that came by repair.
+	gifted Ticket
+
+	copies map[object.ProxyID]vouch
+	// born is the round after its first record was made here, and keptIn the last in which this proxy may have been its keeper.
+	born, keptIn round
+	// offerEnd is how far the replica here had come a round ago. Later records are still on their way to the others' logs.
+	offerEnd uint64
 }
 
 // Open reads a folder. A segment that was being written is kept up to its first torn block, and sealed by the next Maintain.
 func Open(files Files) (*Store, error) {
 	s := &Store{files: files, streams: map[StreamID]*stream{}}
+	s.writer.atlas, s.writer.now = &atlas.Atlas{}, 1
 	sizes, err := files.List()
 	if err != nil {
 		return nil, err
@@ -77,6 +111,10 @@ func Open(files Files) (*Store, error) {
 }
 
 func (s *Store) load(name string, size int64) (err error) {
+	if id, h, ok := horizonNamed(name); ok {
+		s.stream(id).horizon = h
+		return s.keepHorizon(s.stream(id), h)
+	}
 	seg := segmentNamed(name, size)
 	if name == rewriteName {
 		return s.files.Remove(name)
@@ -124,14 +162,45 @@ func (s *Store) sorted() []*stream {
 	})
 }
 
-// add takes a record, unless it is here already or too many are waiting.
-func (s *Store) add(id StreamID, number uint64, r *Record) {
+// add takes a record that a replica has made. If more than a limit are waiting, it returns only once some are written.
+func (s *Store) add(id StreamID, number uint64, r *Record, limit int) {
+	s.mu.Lock()
+	st := s.stream(id)
+	switch {
+	case st.held.has(number):
+	case st.void || s.disk.failing && s.unwritten > limit:
+		st.owed.add(Span{number, number + 1})
+	default:
+		if number == 0 && len(st.held) == 0 {
+			st.born = s.round + 1
+		}
+		s.hold(st, number, r)
+	}
+	writes := s.unwritten > limit && !s.disk.failing
+	s.mu.Unlock()
+	if writes {
+		s.makeRoom(limit)
+	}
+}
+
+// addGift takes a record from another proxy, and reports whether there was room for it. Gifts leave half of that to the core.
+func (s *Store) addGift(id StreamID, number uint64, r *Record) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st := s.stream(id)
-	if st.held.has(number) || s.unwritten > maxUnwritten {
-		return
+	if st.void || s.unwritten > maxUnwritten/2 {
+		return false
 	}
+	if !st.held.has(number) {
+		s.hold(st, number, r)
+		s.asked++
+		st.gifted = s.asked
+	}
+	return true
+}
+
+// hold has a record written soon. Its caller has the lock.
+func (s *Store) hold(st *stream, number uint64, r *Record) {
 	i := slices.IndexFunc(st.unwritten, func(r *run) bool { return r.End == number && len(r.records) < blockBytes })
 	if i < 0 {
 		i = len(st.unwritten)
@@ -144,12 +213,13 @@ func (s *Store) add(id StreamID, number uint64, r *Record) {
 	to.End++
 	to.newest = max(to.newest, r.At)
 	st.held.add(Span{number, number + 1})
+	st.length = max(st.length, number+1)
 }
 
-func (s *Store) setHeads(heads []Head) {
+func (s *Store) setHeads(heads []Head, past object.Millis) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heads = heads
+	s.heads, s.past = heads, past
 }
 
 // head finds that of a stream. Its caller has the lock.
@@ -167,9 +237,15 @@ func (s *Store) askSync() Ticket {
 	return s.asked
 }
 
-func (s *Store) hasSynced(t Ticket) bool {
+// hasSynced reports whether all records of a shelf that were made before a ticket are on the disk.
+func (s *Store) hasSynced(shelf object.ShelfID, t Ticket) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for id, st := range s.streams {
+		if id.Shelf == shelf && len(st.owed) > 0 {
+			return false
+		}
+	}
 	return s.synced >= t
 }
 

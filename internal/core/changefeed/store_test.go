@@ -91,12 +91,14 @@ type bench struct {
 	files *memory
 	atlas *atlas.Atlas
 	now   object.Millis
+	limit int
 }
 
 var theStream = StreamID{7, 1}
 
 func newBench(t testing.TB) *bench {
-	b := &bench{t: t, files: newMemory(), now: 1e12, atlas: &atlas.Atlas{Version: 9, Feeds: []atlas.Feed{{ID: 7, Keep: time.Hour, MaxBytes: 1 << 20}}}}
+	b := &bench{t: t, files: newMemory(), now: 1e12, limit: maxUnwritten, atlas: &atlas.Atlas{Version: 9, Feeds: []atlas.Feed{{ID: 7, Keep: time.Hour, MaxBytes: 1 << 20}}}}
+	b.atlas.Shelves = []atlas.Shelf{{ID: 1, State: atlas.Open, Voters: []object.ProxyID{1, 2, 3}}}
 	b.restart()
 	return b
 }
@@ -114,13 +116,28 @@ func valueOf(n uint64) []byte {
 
 func (b *bench) fill(first, end uint64) {
 	for n := first; n < end; n++ {
-		b.add(theStream, n, &Record{At: 1e12 + object.Millis(n), Changes: []Change{{Key: fmt.Append(nil, "k", n%10), Version: object.Version(n + 1), Value: valueOf(n)}}})
+		b.add(theStream, n, &Record{At: 1e12 + object.Millis(n), Changes: []Change{{Key: fmt.Append(nil, "k", n%10), Version: object.Version(n + 1), Value: valueOf(n)}}}, b.limit)
 	}
 }
 
 func (b *bench) maintain(spare int64) error {
 	b.now += flushEvery
+	b.locked(func() { b.past = b.now })
 	return b.Maintain(b.atlas, b.now, spare)
+}
+
+// offered is the store's reply to an offer of all that its replica has made.
+func (b *bench) offered(length uint64) Reply {
+	b.setHeads([]Head{{Stream: theStream, Length: length}}, b.now)
+	return b.reply(b.atlas, &Offer{Stream: theStream, Spans: []Span{{0, length}}})
+}
+
+// vouchedBy plays a round of offers, of which some keepers have all.
+func (b *bench) vouchedBy(keepers ...object.ProxyID) {
+	offers, round := b.beginRound(b.atlas, 1, b.now)
+	for _, id := range keepers {
+		b.noteReply(&offers[0], round, id, Reply{Complete: true})
+	}
 }
 
 // readFrom checks the records from some number on, and returns where they end and why.
@@ -154,7 +171,7 @@ func TestWhatWasSyncedOutlivesAPowerCutAtAnyMoment(t *testing.T) {
 			if random.IntN(3) == 0 {
 				ticket = b.askSync()
 			}
-			if b.maintain(0) == nil && b.hasSynced(ticket) {
+			if b.maintain(0) == nil && b.hasSynced(theStream.Shelf, ticket) {
 				safe = made
 			}
 		}
@@ -191,7 +208,7 @@ func TestADamagedFileIsDroppedAndWantedAgain(t *testing.T) {
 		t.Fatalf("reading ends at %d with %v", end, batch.Status)
 	}
 	_ = b.maintain(0)
-	if _, wanted := b.lacking(&Offer{theStream, []Span{{0, 10_000}}}, true); !slices.Equal(wanted, spans{victim.Span}) {
+	if wanted := b.offered(10_000).Wanted; wanted != victim.Span {
 		t.Fatalf("it wants %v, and has lost %v", wanted, victim.Span)
 	}
 	b.fill(victim.First, victim.End)
@@ -207,27 +224,40 @@ func TestAFullDiskGetsItsRoomBackFromTheOldest(t *testing.T) {
 		b.fill(n*1000, n*1000+1000)
 		_ = b.maintain(0)
 	}
+	b.vouchedBy(2, 3) // before the shortage, so they may have counted on this copy
+	for _, keepers := range [][]object.ProxyID{{2}, {2, 3}} {
+		_ = b.maintain(-1)
+		if end, _ := b.readFrom(0); end != 10_000 {
+			t.Fatalf("it gives up records before %v have vouched", keepers)
+		}
+		b.vouchedBy(keepers...)
+	}
 	_ = b.maintain(-1)
 	_, batch := b.readFrom(0)
 	if end, _ := b.readFrom(batch.To.Next); batch.Status != Skipped || batch.To.Next > 5000 || end != 10_000 {
 		t.Errorf("it says %v, and has %d to %d", batch.Status, batch.To.Next, end)
 	}
-	if _, wanted := b.lacking(&Offer{theStream, []Span{{0, 10_000}}}, true); len(wanted) > 0 {
-		t.Errorf("it wants %v back", wanted)
+	_ = b.maintain(0)
+	if reply := b.offered(10_000); reply != (Reply{}) {
+		t.Errorf("without room it replies %+v", reply)
+	}
+	_ = b.maintain(roomAgain)
+	if wanted := b.offered(10_000).Wanted; wanted != (Span{0, batch.To.Next}) {
+		t.Errorf("with room it wants %v back", wanted)
 	}
 }
 
 func TestAStartAtSomeTimeHasAGapOnlyIfRoomWasMadeSince(t *testing.T) {
 	b := newBench(t)
-	feed, quiet := &b.atlas.Feeds[0], StreamID{7, 2}
-	b.add(quiet, 0, &Record{At: 1e12})
-	b.setHeads([]Head{{Stream: quiet, Length: 1}})
+	quiet := StreamID{7, 2}
+	b.add(quiet, 0, &Record{At: 1e12}, b.limit)
+	b.setHeads([]Head{{Stream: quiet, Length: 1}}, b.now)
 	for n := range uint64(60) {
 		b.fill(n*1000, n*1000+1000)
 		_ = b.maintain(0)
 	}
 	for since, want := range map[object.Millis]Status{1e12: Skipped, 1e12 + 59_000: More} {
-		if got := b.seek(feed, quiet, since, b.now); got.Status != want || got.To.Next != 1 {
+		if got := b.seek(b.atlas, quiet, since); got.Status != want || got.To.Next != 1 {
 			t.Errorf("since %d it says %+v", since, got)
 		}
 	}
@@ -236,7 +266,7 @@ func TestAStartAtSomeTimeHasAGapOnlyIfRoomWasMadeSince(t *testing.T) {
 func TestAPositionOfAnotherHistoryIsNoticed(t *testing.T) {
 	b := newBench(t)
 	id := object.NewOpID(1, 2, 3)
-	b.add(theStream, 5, &Record{ID: id, At: 4, Sum: shelf.NextSum(77, id, 4)})
+	b.add(theStream, 5, &Record{ID: id, At: 4, Sum: shelf.NextSum(77, id, 4)}, b.limit)
 	for sum, want := range map[uint32]Status{77: More, 0: More, 79: Diverged} {
 		if got := b.read(theStream, &Want{From: Position{5, sum}, Bytes: 1}, &Filter{}).Status; got != want {
 			t.Errorf("after the sum %d it says %v", sum, got)
@@ -244,9 +274,67 @@ func TestAPositionOfAnotherHistoryIsNoticed(t *testing.T) {
 	}
 }
 
+func TestTheCoreWritesWhatMaintenanceHasNoTimeFor(t *testing.T) {
+	b := newBench(t)
+	b.limit = 1 << 20
+	b.fill(0, 20_000)
+	if end, _ := b.readFrom(0); end != 20_000 || b.unwritten > b.limit {
+		t.Errorf("it has %d records, and %d bytes wait", end, b.unwritten)
+	}
+}
+
+func TestRecordsThatTheDiskHasFailedToTakeAreOwedUntilTheyAreRepaired(t *testing.T) {
+	for name, fail := range map[string]func(*bench){
+		"writes": func(b *bench) { b.files.power = 0; b.fill(0, 1000) },
+		"a sync": func(b *bench) { b.fill(0, 1000); _ = b.flush(0, 0); b.files.power = 0 },
+	} {
+		b := newBench(t)
+		b.limit = 10 << 10
+		fail(b)
+		ticket := b.askSync()
+		if b.maintain(0) == nil || b.unwritten > 2*b.limit {
+			t.Fatalf("%s: no error is reported, or %d bytes wait", name, b.unwritten)
+		}
+		b.files.power = 1 << 30
+		_ = b.maintain(0)
+		end, batch := b.readFrom(0)
+		if b.hasSynced(theStream.Shelf, ticket) || batch.Status != Unsure {
+			t.Fatalf("%s: the log may go, or a reader is told %v", name, batch.Status)
+		}
+		for ; end < 1000; end++ {
+			b.addGift(theStream, end, &Record{At: 1e12})
+		}
+		if _ = b.maintain(0); !b.hasSynced(theStream.Shelf, ticket) {
+			t.Errorf("%s: the log must stay after the repair", name)
+		}
+	}
+}
+
+func TestAReplicaThatStartsOverForgetsItsRecords(t *testing.T) {
+	b := newBench(t)
+	b.add(theStream, 0, &Record{At: 1e12, Changes: []Change{{Value: []byte(`"of another history"`)}}}, 0)
+	NewRecorder(b.Store).Forget(theStream.Shelf)
+	_ = b.maintain(0)
+	b.restart()
+	b.fill(0, 5)
+	if end, _ := b.readFrom(0); end != 5 {
+		t.Errorf("it has %d records", end)
+	}
+}
+
 func TestReadersAndTheCoreNeedNotWaitForMaintenance(t *testing.T) {
+	readAmidMaintenance(t, maxUnwritten)
+}
+
+func TestTheCoreMayWriteAmidMaintenance(t *testing.T) { readAmidMaintenance(t, 2<<10) }
+
+func readAmidMaintenance(t *testing.T, limit int) {
 	const records = 20_000
 	b := newBench(t)
+	b.limit = limit
+	if limit < blockBytes { // small blocks take more room
+		b.atlas.Feeds[0].MaxBytes *= 4
+	}
 	var running sync.WaitGroup
 	read := make(chan struct{})
 	running.Go(func() { b.fill(0, records) })

@@ -29,7 +29,7 @@ func updateProxy(p *plan, proxy *atlas.Proxy) {
 	switch silence := p.now - news.heard; {
 	case proxy.State == atlas.Removed:
 	case proxy.State == atlas.Leaving:
-		if p.now-news.leaving > minDrainTime && !inAnyGroup(p.next, proxy.ID) && !handsOverKey(p, proxy) && rollSpares(p, proxy) {
+		if p.now-news.leaving > minDrainTime && !inAnyGroup(p.next, proxy.ID) && !handsOverKey(p, proxy) && !handsOverFeeds(p, proxy) && rollSpares(p, proxy) {
 			set(p, &proxy.State, atlas.Removed)
 		}
 	case silence > p.next.Settings.ReplaceAfter:

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -23,10 +25,21 @@ func (x *runner) write(asked, op *object.Operation, objects []*object.Object, pu
 	}
 }
 
+// overfeeds reports whether an operation would add to a feed that has no room.
+func (x *runner) overfeeds(objects []*object.Object, puts []object.Put) bool {
+	return x.Leader.FeedsFull && slices.ContainsFunc(puts, func(put object.Put) bool { return x.Leader.Draft.Feeding.Has(objects[put.Key].Key) })
+}
+
+// slowClocks is how far the clocks may be behind a time that has surely come, and still date a change. An earlier date would end its life early.
+const slowClocks object.Millis = 10_000
+
 func (x *runner) publication(asked, op *object.Operation) shelf.Publication {
 	p := shelf.Publication{ID: asked.ID, At: x.Leader.Time()}
 	if p.At == 0 {
 		p.At = x.Env.WallAtZero + object.Millis(x.Env.Now.Milliseconds())
+	}
+	if past := x.Env.Past(); p.At < past-slowClocks {
+		p.At = past
 	}
 	if asked.RunsFollowUp() {
 		p.ID = asked.Step.FollowUp

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "5f798177b7252e89"
+const goldenDigest = "994bdd4d06acb13a"

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -28,13 +29,28 @@ func (r *replicaSet) releaseCheckpoints(fresh []replica.Checkpoint) (due []repli
 			due = append(due, c)
 		}
 	}
-	for len(r.held) > 0 && r.recorder.Synced(r.held[0].ticket) {
-		if h := r.held[0]; slices.Contains(r.shelves, h.of) {
+	r.held = slices.DeleteFunc(r.held, func(h heldCheckpoint) bool {
+		synced := r.recorder.Synced(h.of.id, h.ticket)
+		if synced && slices.Contains(r.shelves, h.of) {
 			due = append(due, h.Checkpoint)
 		}
-		r.held = slices.Delete(r.held, 0, 1)
-	}
+		return synced
+	})
 	return due
+}
+
+// forgetRecords is for a replica that starts over, since its group has gone on from old disks. Its records' numbers
+// will be used again, and a checkpoint that waits for them would bring the former history back.
+func (r *replicaSet) forgetRecords(s *shelfReplica) {
+	r.held = slices.DeleteFunc(r.held, func(h heldCheckpoint) bool { return h.of == s })
+	r.recorder.Forget(s.id)
+}
+
+// answersProbe reports whether the controller may call the cluster settled or, if this proxy is leaving, remove it.
+// Either is the cue for a disk to go, so both wait until the feeds' records here have been copied.
+func (n *Node) answersProbe() bool {
+	leaving := n.env.View.Proxy(n.env.Self).State == atlas.Leaving && len(n.env.View.Feeds) > 0
+	return (leaving || n.unready() == "") && n.replicas.recorder.Copied(n.env.View.Atlas, n.env.Self)
 }
 
 // secureRecords has a replica's records synced, and reports whether they all are.
@@ -60,15 +76,31 @@ func (r *replicaSet) finishDrops() {
 }
 
 // reportStreams tells the store where each stream has come to here, and how far that can be taken for its end.
+// It tells each leader whether there is room for more.
 func (r *replicaSet) reportStreams() {
 	var heads []changefeed.Head
 	for _, s := range r.shelves {
+		if s.leader != nil {
+			s.leader.FeedsFull = r.recorder.Refuses(r.env.View.Atlas, s.state)
+		}
 		for _, stream := range s.state.Feeding.Streams {
 			heads = append(heads, changefeed.Head{
-				Stream: changefeed.StreamID{Feed: stream.Feed, Shelf: s.id}, Length: stream.Length,
-				InTouch: s.inTouch(), Leads: s.serves(),
+				Stream: changefeed.StreamID{Feed: stream.Feed, Shelf: s.id}, Length: stream.Length, Sum: stream.Sum,
+				Drafted: s.drafted(stream.Feed), InTouch: s.inTouch(), Leads: s.serves(),
 			})
 		}
 	}
-	r.recorder.SetHeads(heads)
+	r.recorder.SetHeads(heads, r.env.Past())
+}
+
+// drafted is a stream's length in the draft, or 0 if the shelf is not led here.
+func (s *shelfReplica) drafted(feed atlas.Version) uint64 {
+	if s.leader != nil {
+		for _, stream := range s.leader.Draft.Feeding.Streams {
+			if stream.Feed == feed {
+				return stream.Length
+			}
+		}
+	}
+	return 0
 }

@@ -1,7 +1,7 @@
 // Package feeds runs a proxy's part in the change feeds on a real machine: it gives package
 // changefeed its files, timers and connections, and makes consumers' pages.
 //
-// It promises that the core never waits for it, that a failure of its files stops no proxy,
+// It promises that the core waits for it only if a record would otherwise be lost, that a failure of its files stops no proxy,
 // and that it touches neither the disk nor the network while there is no feed.
 package feeds
 
@@ -91,7 +91,7 @@ func (s *Service) Start() {
 	s.every(ctx, changefeed.MaintainEvery, func() {
 		if err := s.Store.Maintain(s.Erasures.Owed(s.Proxy.Atlas()), s.Now(), s.folder.spare()); err != nil {
 			warn.Do(func() {
-				s.Log.Error("cannot keep the records of change feeds, which are left to other proxies", "error", err)
+				s.Log.Error("cannot keep the records of change feeds, which are left to the log and to other proxies", "error", err)
 			})
 		}
 	})
@@ -146,7 +146,7 @@ func (s *Service) repair(ctx context.Context, ask changefeed.Ask) {
 		if err != nil {
 			return
 		}
-		ask.Question = s.keeper.Give(ask, answer, s.Now())
+		ask.Question = s.keeper.Give(ask, answer)
 	}
 }
 

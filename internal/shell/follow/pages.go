@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/changefeed"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	commitNews = 500 * time.Millisecond
 	// unreachedPatience outlasts a failover, and the time until a dead proxy counts as absent.
 	unreachedPatience = 20 * time.Second
+	// sampleShares lets a reader that wants only a cursor get few changes.
+	sampleShares = 1024
 )
 
 // Pages is client.Client.FollowFeed, and also tells of shelves that stay out of reach. With untilCaughtUp those are
@@ -23,14 +27,20 @@ func Pages(ctx context.Context, c *client.Client, feed string, read client.FeedR
 		read.FromLeaders, read.WaitMs = true, commitNews.Milliseconds()/4
 	}
 	return func(yield func(client.FeedPage, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var end goal
 		began, reached := time.Now(), time.Now()
 		lateEnough := 0 // pages. The first three may have been asked for earlier
 		for page, err := range c.FollowFeed(ctx, feed, read) {
 			if time.Since(began) > commitNews {
 				lateEnough++
 			}
-			if !yield(page, err) || untilCaughtUp && page.CaughtUp && lateEnough > 3 {
+			if !yield(page, err) || untilCaughtUp && lateEnough > 3 && (page.CaughtUp || end.reached(page.Cursor)) {
 				return
+			}
+			if untilCaughtUp && lateEnough == 4 {
+				go end.find(ctx, c, feed, page.Cursor)
 			}
 			switch stuck := fmt.Errorf("shelves %v cannot be read, so their changes wait", page.UnreachedShelves); {
 			case len(page.UnreachedShelves) == 0:
@@ -45,4 +55,29 @@ func Pages(ctx context.Context, c *client.Client, feed string, read client.FeedR
 			}
 		}
 	}
+}
+
+// goal is where each shelf's changes had come to at some moment. Under steady writes no one page may find all shelves at their ends.
+type goal struct {
+	cursor atomic.Pointer[changefeed.Cursor]
+}
+
+// find asks the shelves' leaders for their ends, within the keys of some cursor. If it fails, the goal is never reached.
+func (g *goal) find(ctx context.Context, c *client.Client, feed, cursor string) {
+	own, err := changefeed.DecodeCursor(cursor)
+	if err != nil {
+		return
+	}
+	start := client.FeedStart{From: client.FromNow, Prefix: own.Filter.Prefix, Key: own.Filter.Key, Shares: sampleShares}
+	for page := range c.FollowFeed(ctx, feed, client.FeedRead{FeedStart: start, FromLeaders: true, WaitMs: commitNews.Milliseconds() / 4}) {
+		if end, err := changefeed.DecodeCursor(page.Cursor); err == nil && page.CaughtUp {
+			g.cursor.Store(end)
+			return
+		}
+	}
+}
+
+func (g *goal) reached(cursor string) bool {
+	own, err := changefeed.DecodeCursor(cursor)
+	return err == nil && g.cursor.Load() != nil && own.Reaches(g.cursor.Load())
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/follow"
 )
 
 // ErrNoFeed says that nothing has kept the changes.
@@ -22,7 +21,7 @@ var ErrNoFeed = errors.New("no change feed has those keys")
 // Scope is some keys, in some time.
 type Scope struct {
 	Cluster *client.Client
-	// Feed may be empty, for the one that has the keys and keeps them longest.
+	// Feed may be empty, for any that have the keys.
 	Feed string
 	// One of Key and Prefix is empty.
 	Key, Prefix string
@@ -30,45 +29,29 @@ type Scope struct {
 	Since time.Time
 }
 
-func (s *Scope) chooseFeed(ctx context.Context) (string, error) {
+// feeds lists those that have the scope's keys, with the one that keeps them longest first.
+func (s *Scope) feeds(ctx context.Context) ([]client.Feed, error) {
 	feeds, err := s.Cluster.Feeds(ctx)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	feeds = slices.DeleteFunc(feeds, func(f client.Feed) bool {
 		return !strings.HasPrefix(s.Key+s.Prefix, f.Prefix) || s.Feed != "" && f.Name != s.Feed
 	})
 	if len(feeds) == 0 && s.Feed != "" {
-		return "", fmt.Errorf("%w under the name %s", ErrNoFeed, s.Feed)
+		return nil, fmt.Errorf("%w under the name %s", ErrNoFeed, s.Feed)
 	} else if len(feeds) == 0 {
-		return "", ErrNoFeed
+		return nil, ErrNoFeed
 	}
-	return slices.MaxFunc(feeds, func(a, b client.Feed) int { return cmp.Compare(a.KeepSeconds, b.KeepSeconds) }).Name, nil
+	slices.SortStableFunc(feeds, func(a, b client.Feed) int { return cmp.Compare(b.KeepSeconds, a.KeepSeconds) })
+	return feeds, nil
 }
 
-// each calls a function with the changes up to now, in no order, and returns the gaps among them.
-func (s *Scope) each(ctx context.Context, do func(*client.FeedChange)) (gaps []client.FeedGap, err error) {
-	feed, err := s.chooseFeed(ctx)
-	if err != nil {
-		return nil, err
-	}
-	read := client.FeedRead{FeedStart: client.FeedStart{From: client.FromOldest, Key: s.Key, Prefix: s.Prefix}, PreviousValues: true}
-	if !s.Since.IsZero() {
-		read.From = s.Since.Format(time.RFC3339Nano)
-	}
-	since := s.Since.Truncate(time.Millisecond)
-	for page, err := range follow.Pages(ctx, s.Cluster, feed, read, true, nil) {
-		if err != nil && len(page.Gaps) == 0 {
-			return nil, err
-		}
-		gaps = append(gaps, page.Gaps...)
-		for i := range page.Changes {
-			if c := &page.Changes[i]; !c.At.Before(since) {
-				do(c)
-			}
-		}
-	}
-	return gaps, nil
+// each calls a function once with each change up to now, in no order, and returns the gaps among them.
+func (s *Scope) each(ctx context.Context, do func(*client.FeedChange)) ([]client.FeedGap, error) {
+	r := reading{Scope: s}
+	err := r.begin(ctx, do)
+	return r.gaps, err
 }
 
 // History returns the last changes to the scope's key, oldest first, and how many there are in all.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,12 @@ import (
 
 // keysAtOnce hides the round trips to far holders.
 const keysAtOnce = 128
+
+// clockSlack is how far the cluster's clock may be ahead of this machine's.
+const clockSlack = time.Minute
+
+// ErrMisdated refuses a revert whose times cannot tell which changes it means.
+var ErrMisdated = errors.New("some changes are dated in the future, so nothing shows whether they were made in that time")
 
 // Revert undoes the changes in a scope that meet all its conditions. Those that are zero are met by any.
 type Revert struct {
@@ -75,8 +82,13 @@ func (k *Key) interrupted() bool {
 }
 
 func (r *Revert) undoes(c *client.FeedChange) bool {
+	return (r.Until.IsZero() || c.At.Before(r.Until)) && r.blames(c)
+}
+
+// blames reports whether a change meets the conditions other than times.
+func (r *Revert) blames(c *client.FeedChange) bool {
 	module, _, _ := strings.Cut(c.Procedure, ".")
-	return (r.Until.IsZero() || c.At.Before(r.Until)) && (r.Operation == "" || c.Operation == r.Operation) &&
+	return (r.Operation == "" || c.Operation == r.Operation) &&
 		(r.Module == "" || module == r.Module) && (r.ModuleVersion == 0 || c.ModuleVersion == r.ModuleVersion)
 }
 
@@ -102,19 +114,10 @@ func (k *Key) note(c *client.FeedChange, undone bool) {
 // Run returns the keys in order. After an error, those that it has not dealt with have no verdict.
 // A gap stops it before it begins, since a key's first bad change could be in there, and the key would get a bad value back.
 func (r *Revert) Run(ctx context.Context) ([]*Key, error) {
-	byName := map[string]*Key{}
-	gaps, err := r.each(ctx, func(c *client.FeedChange) {
-		if byName[c.Key] == nil {
-			byName[c.Key] = &Key{Key: c.Key}
-		}
-		byName[c.Key].note(c, r.undoes(c))
-	})
+	byName, err := r.gather(ctx)
 	if err != nil {
 		return nil, err
-	} else if len(gaps) > 0 && !r.AcceptGaps {
-		return nil, &client.GapError{Gaps: gaps}
 	}
-	maps.DeleteFunc(byName, func(_ string, k *Key) bool { return k.Changes == 0 })
 	keys := slices.SortedFunc(maps.Values(byName), func(a, b *Key) int { return strings.Compare(a.Key, b.Key) })
 	all, failed := errgroup.WithContext(ctx)
 	all.SetLimit(keysAtOnce)
@@ -127,6 +130,39 @@ func (r *Revert) Run(ctx context.Context) ([]*Key, error) {
 		})
 	}
 	return keys, cmp.Or(all.Wait(), ctx.Err())
+}
+
+// gather finds the keys that have changes to undo.
+func (r *Revert) gather(ctx context.Context) (map[string]*Key, error) {
+	byName, history, misdated := map[string]*Key{}, reading{Scope: &r.Scope}, false
+	err := history.begin(ctx, func(c *client.FeedChange) {
+		if byName[c.Key] == nil {
+			byName[c.Key] = &Key{Key: c.Key}
+		}
+		byName[c.Key].note(c, r.undoes(c))
+		misdated = misdated || r.Operation == "" && r.blames(c) && time.Until(c.At) > clockSlack
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The last pages may have had a key's change without an earlier one, from another shelf.
+	err = history.goOn(ctx, func(c *client.FeedChange) {
+		if k := byName[c.Key]; k != nil && c.Version < k.Last {
+			k.note(c, r.undoes(c))
+		}
+	})
+	maps.DeleteFunc(byName, func(_ string, k *Key) bool { return k.Changes == 0 })
+	switch {
+	case err != nil:
+		return nil, err
+	case len(history.gaps) > 0 && !r.AcceptGaps:
+		return nil, &client.GapError{Gaps: history.gaps}
+	case misdated && !r.AcceptGaps:
+		return nil, ErrMisdated
+	case r.Operation != "" && len(byName) == 0:
+		return nil, fmt.Errorf("no feed has a change to those keys by the operation %s: it made none, or they are no longer kept", r.Operation)
+	}
+	return byName, nil
 }
 
 func (r *Revert) revert(ctx context.Context, k *Key) (Verdict, error) {

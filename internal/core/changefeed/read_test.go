@@ -1,0 +1,47 @@
+package changefeed
+
+import (
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// pageOf carries out a read among three keepers, of which the second leads.
+func pageOf(t *testing.T, lengths [3]uint64, begin func(Reader) *Read) *Page {
+	var keepers []*Keeper
+	var a *atlas.Atlas
+	for i, length := range lengths {
+		b := newBench(t)
+		b.fill(0, length)
+		b.setHeads([]Head{{Stream: theStream, Length: length, InTouch: true, Leads: i == 1}}, b.now)
+		a, keepers = b.atlas, append(keepers, NewKeeper(object.ProxyID(i+1), b.Store, nil))
+	}
+	a.Regions, a.Proxies = make([]atlas.Region, 1), []atlas.Proxy{{ID: 1, State: atlas.Up}, {ID: 2, State: atlas.Up}, {ID: 3, State: atlas.Up}}
+	read := begin(Reader{Atlas: a, Self: 1, Feed: &a.Feeds[0], Bytes: 1 << 20, FromLeaders: true, Silent: func(object.ProxyID) bool { return false }})
+	for asks := read.Next(); len(asks) > 0; asks = read.Next() {
+		for _, ask := range asks {
+			read.Hear(ask, keepers[ask.To-1].Answer(a, 1, ask.Question, 1e12))
+		}
+	}
+	return read.Page()
+}
+
+func TestAPageThatBeginsAtAFollowerEndsAtTheLeadersEnd(t *testing.T) {
+	page := pageOf(t, [3]uint64{5, 8, 6}, func(r Reader) *Read { return r.Read(NewCursor(r.Feed, Filter{})) })
+	count := 0
+	for _, records := range page.Records {
+		_ = Each(records, func(*Record, []byte) bool { count++; return true })
+	}
+	if count != 8 || page.More || len(page.Unreached) > 0 {
+		t.Errorf("the page has %d records, More is %v, and %v are unreached", count, page.More, page.Unreached)
+	}
+}
+
+func TestAFeedWithoutABirthReachesBackAsFarAsItsRecordsShow(t *testing.T) {
+	for since, gaps := range map[object.Millis]int{1e12 - 1: 1, 1e12 + 1: 0, Oldest: 0} {
+		if page := pageOf(t, [3]uint64{5, 5, 5}, func(r Reader) *Read { return r.Seek(Filter{}, since) }); len(page.Gaps) != gaps {
+			t.Errorf("since %d the gaps are %v", since, page.Gaps)
+		}
+	}
+}
