@@ -41,4 +41,4 @@ Neither it before the new proxies, nor the new Python and TypeScript clients bef
 
 **Cost.** Nothing for a success. A client that reaches a proxy by an alias or a mapped port is told `unknown` where `refused` would be true. So is a new client by a proxy of the first release.
 
-**What is left.** A resending server at the proxy's own advertised name and port, which adds no header, looks like none to both ends. A plain HTTP client cannot see through one that rewrites `Host`.
+**What is left.** A resending server at the proxy's own advertised name and port, which adds no header, looks like none to both ends. A plain HTTP client cannot see through one that rewrites `Host`: see [bug 1170](bug-1170-host-taken-for-proof.md).

@@ -29,3 +29,6 @@ A browser asks before it sends a new header, and an older proxy says no. So a pa
 **Cost.** Each request carries its target twice, and the proxy compares the two. A balancer can no longer route the clients' requests by a key in the path.
 
 **What is left.** A program that puts an awkward key in the path itself, as the first release's clients do, can still be sent astray. A proxy cannot tell the cleaned request from an honest one.
+
+> A: a client writes `config/x`, at `/v1/objects/config/x`. B: it writes `/config/x`, and a server merges the slashes.
+> The proxy gets the same bytes. It must write `config/x` in A, so it does in B.

@@ -39,3 +39,9 @@ An admin's command had the same fault, and there another spelling simply ran aga
 
 **What is left.** A receipt from before version 2 matches only its first spelling, unless that was canonical. Another gets 422, whose text now says that the ID has run. So does a number that was rounded on its way.
 An admin's command whose attempts straddle the raise to version 2 may be taken for two, if they reach proxies on different sides of it before the first has been agreed.
+
+No design can mend the first two, and in both a 422 has no effect:
+
+> A: a retry's 9007199254740993 is rounded to 9007199254740992. B: the ID is used again, for another order that has that number. The requests are the same, and B must get 422.
+
+> A: an old receipt is of this request in another spelling. B: it is of another request. The receipt has only a hash of the first bytes, which are gone in both.

@@ -10,7 +10,7 @@ Found by: `TestAProxyThatWasFrozenTakesNoRequestByItsOldTime`, once other timing
 
 **Fix.** What a replica is told in the first 100 ms after a freeze counts as being from before it.
 
-**What is left.** That is a margin and no proof: a message that takes longer to be read still counts. A proof would need leaders to echo a stamp of their followers.
+**What is left.** That is a margin and no proof: a message that takes longer to be read still counts. [Bug 1172](bug-1172-a-heartbeat-read-late.md) has replaced it.
 
 **Cost.** A wall clock that steps ahead costs up to 100 ms more of 503.
 

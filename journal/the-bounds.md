@@ -150,7 +150,7 @@ A proof takes a round trip to the farthest voter of the proxy's own shelf, or if
 > The voters see the same bytes in both, so they serve it in both.
 
 The check of a date assumes that the holder's time was not ahead of the client's before the freeze. It takes the earlier of its shelf's time and that of most groups in which it votes,
-so one shelf's fast clocks do no harm. Fast clocks in most of those groups could. A request without a date assumes nothing of clocks.
+so one shelf's fast clocks do no harm. Fast clocks in most of those groups do harm only if [they make up for the freeze](bug-1171-fast-clocks-through-a-freeze.md). A request without a date assumes nothing of clocks.
 
 Whatever else the old shelf runs has no effect outside it. A message leaves only behind a proof from after its commit, so it can send only those that it had before the freeze.
 

@@ -84,3 +84,13 @@ func TestAFollowerTellsATimeThatWasPutBackFromOneThatWentAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderDoesNotPassOnItsTimeFromBeforeAFreeze(t *testing.T) {
+	g := five(t)
+	g.run(time.Second)
+	_, before := g.node(1).Epoch()
+	g.freeze(10 * time.Second)
+	if _, after := g.node(1).Epoch(); !before || after {
+		t.Errorf("the time is known before the freeze: %v, and after it: %v", before, after)
+	}
+}
