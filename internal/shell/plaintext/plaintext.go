@@ -1,10 +1,11 @@
 // Package plaintext reads the text that people give to Fletch: files, standard input and environment
 // variables. It promises that a byte order mark, and UTF-16 with one, give the same result as plain
-// UTF-8. Text without a mark passes byte for byte, so whoever parses it still decides what is valid.
+// UTF-8. Damaged UTF-16 is an error. Text without a mark passes byte for byte, so whoever parses it still decides what is valid.
 package plaintext
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -14,14 +15,19 @@ import (
 	"golang.org/x/text/transform"
 )
 
-func decoder() transform.Transformer { return unicode.BOMOverride(transform.Nop) }
+func decoder() transform.Transformer {
+	return transform.Chain(&wholeUTF16{}, unicode.BOMOverride(transform.Nop))
+}
 
 // NewReader yields the text of r as UTF-8, without a byte order mark.
 func NewReader(r io.Reader) io.Reader { return transform.NewReader(r, decoder()) }
 
-// Decode is NewReader for bytes that have been read already.
+// Decode is NewReader for bytes that have been read already. It returns damaged UTF-16 as it is, which is no valid UTF-8.
 func Decode(saved string) string {
-	text, _, _ := transform.String(decoder(), saved) // these decoders never fail
+	text, _, err := transform.String(decoder(), saved)
+	if err != nil {
+		return saved
+	}
 	return text
 }
 
@@ -32,7 +38,10 @@ func ReadFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	text, _, err := transform.Bytes(decoder(), saved)
-	return text, err
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return text, nil
 }
 
 // ReadPEM is ReadFile for certificates and keys. Such files are often several joined together, and a
@@ -44,8 +53,8 @@ func ReadPEM(path string) ([]byte, error) {
 
 // ReadValue reads a file that holds one value, such as a token, and trims it.
 func ReadValue(path string) (string, error) {
-	saved, err := os.ReadFile(path)
-	return Trim(string(saved)), err
+	text, err := ReadFile(path)
+	return strings.TrimSpace(string(text)), err
 }
 
 // TrimEnvironment trims the variables whose names begin with one of the prefixes. A variable is often

@@ -1,12 +1,14 @@
 package plaintext
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"unicode/utf8"
 
 	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
 )
@@ -52,5 +54,28 @@ func TestJoinedPEMFilesLoseEveryMark(t *testing.T) {
 	}
 	if got, err := ReadPEM(path); string(got) != "first\nsecond\n" || err != nil {
 		t.Errorf("got %q (%v)", got, err)
+	}
+}
+
+// Bug 1038.
+func TestDamagedUTF16IsAnError(t *testing.T) {
+	long := strings.Repeat("a\x00", 5000)
+	for saved, want := range map[string]error{
+		"\xff\xfe" + long + "\x3d\xd8a\x00":    ErrDamaged, // the first half of a pair
+		"\xff\xfe\x00\xdea\x00":                ErrDamaged, // the second
+		"\xfe\xff\xd8\x3d":                     ErrDamaged,
+		"\xff\xfea\x00b":                       ErrDamaged,
+		"\xff\xfe" + long + "\x3d\xd8\x00\xde": nil,
+		"\xff\xfe\xfd\xff":                     nil, // U+FFFD itself
+	} {
+		path := filepath.Join(t.TempDir(), "text")
+		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, file := ReadFile(path)
+		_, stream := io.ReadAll(NewReader(iotest.OneByteReader(strings.NewReader(saved))))
+		if decoded := utf8.ValidString(Decode(saved)); !errors.Is(file, want) || !errors.Is(stream, want) || decoded != (want == nil) {
+			t.Errorf("%.20q: the file gives %v, the stream %v, and it is decoded: %t", saved, file, stream, decoded)
+		}
 	}
 }
