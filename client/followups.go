@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -95,6 +96,9 @@ func (c *Client) ListFollowUpsOf(ctx context.Context, key string, state FollowUp
 	}
 	var page FollowUpPage
 	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/follow-ups?" + query.Encode(), serial: true}, &page)
+	if key != "" { // a proxy of the first release ignores it
+		page.FollowUps = slices.DeleteFunc(page.FollowUps, func(f FollowUp) bool { return !slices.Contains(f.Write, key) && !slices.Contains(f.Read, key) })
+	}
 	return page, err
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 )
 
@@ -15,7 +16,7 @@ type Recovery struct {
 	Successor uint32 `json:"successor"`
 	Done      bool   `json:"done"`
 	// BetterLogs are proxies whose logs the plan cannot use, since it may have the only copy of those of AwaitedProxies.
-	// It is held until those return, or these are given up.
+	// It is held until those return, or either are given up.
 	BetterLogs []string `json:"better_logs,omitempty"`
 	// AwaitsApproval says that the rest is a plan, which takes effect only after ApproveRecovery.
 	AwaitsApproval bool `json:"awaits_approval,omitempty"`
@@ -35,8 +36,8 @@ type Recovery struct {
 	// Buckets counts the name buckets that were rebuilt. A name that one of them
 	// created unknown to every survivor is lost, and in no list.
 	Buckets int `json:"rebuilt_buckets"`
-	// Incomplete is set if the atlas was recovered meanwhile, and may have forgotten that it had
-	// published a plan. What that plan revived, and has moved or been deleted since, is in no list.
+	// Incomplete is set if an earlier plan may have served, and its report is gone. The names that it
+	// touched are in these lists, but one that it lost and that has been written since counts as revived.
 	Incomplete bool `json:"incomplete,omitempty"`
 	// Horizon is the time up to which operation IDs can no longer run on any of these. Nor can those of earlier epochs.
 	Horizon time.Time `json:"receipt_horizon,omitzero"`
@@ -49,7 +50,7 @@ type LostShelf struct {
 	Survivor string `json:"survivor"` // "" if there was none
 	Term     uint64 `json:"term"`     // of the survivor's last log entry
 	Index    uint64 `json:"index"`
-	// InheritedFrom are the retired or lost shelves whose objects and names it had taken over.
+	// InheritedFrom are the retired or lost shelves whose objects and names it had taken over, or may have.
 	// If its survivor missed that, those are lost and in no list, however old they are.
 	InheritedFrom []uint32 `json:"inherited_from,omitempty"`
 }
@@ -68,9 +69,26 @@ func (c *Client) Recovery(ctx context.Context, shelf uint32) (Recovery, error) {
 	return recovery, err
 }
 
+// CheckRecoverable refuses a cluster that may have proxies of the first release. Those would
+// publish a plan without a review, and cannot use a survivor that runs a later release.
+func (s *Status) CheckRecoverable() error {
+	if s.ClusterVersion != 1 {
+		return nil
+	}
+	return &Error{Outcome: Refused, Status: http.StatusBadRequest, Code: "invalid", Detail: "this release recovers shelves only from cluster version 2 on: " +
+		"install it on every proxy, `fletch remove --force` those that are gone for good, and run `fletch raise-version` first"}
+}
+
 // PlanRecovery is RecoverSince, but the recovery publishes nothing until its plan is approved.
 // The shelf is given up at once, all the same.
 func (c *Client) PlanRecovery(ctx context.Context, shelf uint32, assumeStopped bool, since uint64) (Change, error) {
+	status, err := c.Status(ctx)
+	if err == nil {
+		err = status.CheckRecoverable()
+	}
+	if err != nil {
+		return Change{}, err
+	}
 	return c.change(ctx, recoverPath(shelf, assumeStopped, since)+"&review=true")
 }
 

@@ -15,3 +15,6 @@ Found by: a tester of the core
 **Cost.** Such a report may list names that lost nothing. By the code, an object that only a survivor has which came too late for the first successor is now `lost`, where it might have been revived: it looks like one that was deleted since. Inventories have two more lists, so the layout is 4.
 
 **Since then.** The [rebuilt recovery](rebuilding-recovery.md) serves nothing before its report is in the atlas, and that fix is gone. The tests are now `TestASuccessorThatIsLostWithItsWholePlanLeavesNoTrace` and `TestWhatASuccessorInDoubtHasLeft`.
+
+That left one case: after `recover-atlas`, what had moved away from a successor in doubt was in no list. The planner now lists it as `revived`, by the first fix's idea: its count of moves is above the ranges of all finished recoveries.
+Keys that were created in that successor's buckets are listed too. Test: `TestWhatHasLeftASuccessorInDoubtIsReported`.

@@ -20,3 +20,8 @@ We did not rank shelf by shelf, since a plan does not say which shelf an object 
 **Cost.** As in bug 415, the operator cannot prefer the better log if the other survivor is gone for good. And any awaited voter of that shelf that has not told the controller its log is listed with the better ones.
 
 A second opinion found the new tests broader, but their promise weaker: the loss is no longer silent, yet with the other survivor gone it still happens, by the operator's word.
+
+**Since then, that loss is gone.** We had thought that a plan must say which shelf an object came from. It need only say how often the object had moved, and a leap can keep that in its low 32 bits.
+So a plan in doubt is now compared with a better log name by name (`recovery/earlier.go`). Once the missing survivors of a held plan are given up, the controller makes that plan an input of the next, which has both.
+No format changes. The report then says `incomplete`, and the recovery takes one more fence.
+Tests: `TestAPlanInDoubtGivesWayToABetterLogNameByName`, `TestAPlanInDoubtHidesNoBetterLog`, and a new case of `TestAPlanWithTheOnlyCopyOfOneShelfIsHeldWhenAnotherGetsABetterLog`.

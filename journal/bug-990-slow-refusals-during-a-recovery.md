@@ -1,6 +1,6 @@
 # Bug 990: the keys of a shelf that is being recovered are refused only at the timeout
 
-State: fixed in part
+State: fixed
 
 Found by: the audit's `recover-review`
 
@@ -14,4 +14,9 @@ No answer is wrong, but each such request keeps a connection. It breaks TIME-3.
 
 **Fix.** It warns, but the origin gives up only while it knows of an outage itself. Tests: `TestAKeyIsRefusedSoonWhileItsPlanAwaitsApproval` and `TestObjectsUnderReviewAreRefusedAtOnce`.
 
-**What is left.** On real processes `recover-review` still waited 6.0 s at 8d67ad8, so the stories do not cover its case. That is not traced, and no test in CI shows it.
+**A second cause.** On real processes `recover-review` still waited 6.0 s, if the key's bucket was on the lost shelf too. A lost shelf's buckets are dealt to others at once, but come only with its recovery.
+So the request waited at a shelf that had no bucket, and no hint that named the lost one. In both stories the bucket happened to be alive.
+
+While any shelf is being recovered, one that lacks a key's bucket now warns too. Test: `TestAKeyWhoseBucketIsLostIsRefusedSoon`.
+
+**Cost.** During a recovery, a request whose bucket takes over 0.7 s to move between two live shelves gets 503, where it would have waited.

@@ -86,7 +86,11 @@ func (w recoveryWatch) await(ctx context.Context, id uint32) (client.Recovery, e
 		if len(r.BetterLogs) > 0 && time.Since(began) > patience {
 			return r, heldPlanError(&r)
 		}
-		if err == nil && r.Successor == 0 && time.Since(began) > patience {
+		if r.Successor == 0 && len(r.AwaitedShelves) > 0 {
+			if err := w.unapprovedBefore(ctx, id); err != nil {
+				return r, err
+			}
+		} else if err == nil && r.Successor == 0 && time.Since(began) > patience {
 			return r, hinted(errors.New("the recovery has begun, but too few proxies are up for a successor"),
 				"start or join proxies until three regions have one; the recovery then goes on by itself")
 		}
@@ -110,6 +114,17 @@ func (w recoveryWatch) await(ctx context.Context, id uint32) (client.Recovery, e
 	}
 }
 
+// unapprovedBefore finds a plan for other shelves that holds up the recovery of one, since only the operator can end that wait.
+func (w recoveryWatch) unapprovedBefore(ctx context.Context, id uint32) error {
+	status, _ := w.c.Status(ctx) // it is asked again in a moment
+	for _, other := range status.Recovering {
+		if r, _ := w.c.Recovery(ctx, other); r.AwaitsApproval {
+			return hinted(fmt.Errorf("shelf %d has been given up, and gets no plan until plan %d of other shelves is approved", id, r.Successor), approval(&r))
+		}
+	}
+	return nil
+}
+
 // unfencedError names only those shelves in its command, since the flag would give up the survivors of others too.
 func unfencedError(shelves []uint32) error {
 	return hinted(fmt.Errorf("the recovery has begun, but shelves %v may still be serving, since none of their voters answers", shelves),
@@ -120,8 +135,8 @@ func unfencedError(shelves []uint32) error {
 func heldPlanError(r *client.Recovery) error {
 	return hinted(fmt.Errorf("plan %d is held: proxies %v have better logs than it was made from, but it may have the only copy of the logs of %v",
 		r.Successor, r.BetterLogs, r.AwaitedProxies),
-		fmt.Sprintf("start %v with their disks, and a new plan uses all the logs. If they are gone for good, stop %v, keep their data folders, "+
-			"and `fletch remove --force` them. This plan then goes on, WITHOUT the writes that only those folders have", r.AwaitedProxies, r.BetterLogs))
+		fmt.Sprintf("start %v with their disks, and a new plan uses all the logs. If they are gone for good, `fletch remove --force` them. "+
+			"The next plan then has the better logs, and what this one has of theirs", r.AwaitedProxies))
 }
 
 // obstacleToRecovery finds a stranded shelf that the successor waits for, since only the operator can end that wait.
@@ -160,12 +175,12 @@ What could not be proved:
 `, r.Revived.Count, r.Absent.Count, r.Lost.Count, r.Buckets, r.Horizon.Format(time.RFC3339Nano))
 	for _, s := range r.Shelves {
 		if len(s.InheritedFrom) > 0 {
-			fmt.Fprintf(w, "- Shelf %d had taken over from shelves %v. If its survivor missed that, their objects are lost and in no list, HOWEVER OLD.\n", s.ID, s.InheritedFrom)
+			fmt.Fprintf(w, "- Shelf %d had taken over from shelves %v, or may have. If its survivor missed that, their objects are lost and in no list, HOWEVER OLD.\n", s.ID, s.InheritedFrom)
 		}
 	}
 	if r.Incomplete {
 		fmt.Fprintln(w, "- This report may be INCOMPLETE, since an earlier plan may have been published, and its shelf was recovered in its turn. "+
-			"What that revived, and has moved or been deleted since, is in no list. See the lines that say \"recovered\" in the proxies' logs.")
+			"The names that it touched are listed, but one that it lost and that has been written since counts as revived.")
 	}
 	if r.AwaitsApproval {
 		fmt.Fprintf(w, "\n%s. If you can start a voter with a better log, do that first: a new plan then replaces this one.\n", approval(r))

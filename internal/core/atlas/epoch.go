@@ -1,6 +1,12 @@
 package atlas
 
-import "github.com/halden-market/fletch/internal/core/object"
+import (
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// EpochsSince is the cluster version from which there are epochs.
+const EpochsSince format.Version = 2
 
 // An epoch has three parts. Each outranks the next, because it may set that one back.
 const (
@@ -22,7 +28,7 @@ func (a *Atlas) NextEpoch() object.Epoch {
 }
 
 func (a *Atlas) epochAfter(recovered func(*Shelf) bool) object.Epoch {
-	if a.Format.InUse < 2 {
+	if a.Format.InUse < EpochsSince {
 		return 0
 	}
 	epoch := object.Epoch(a.Version.Generation()) << epochLossBits

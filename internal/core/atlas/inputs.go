@@ -65,6 +65,12 @@ func (in *Inputs) Recovers(id object.ShelfID) bool {
 	return slices.ContainsFunc(in.Sources, func(s Source) bool { return s.Shelf == id })
 }
 
+// RevivedUnreported reports whether a live object's count of moves comes from a successor whose report was lost.
+// Each loss has a range, and those of the recoveries that have ended are below those of the Sources.
+func (in *Inputs) RevivedUnreported(moves object.Moves) bool {
+	return len(in.Unreported) > 0 && uint64(moves)>>rangeShift+uint64(len(in.Sources)) > in.Floor>>rangeShift
+}
+
 // Source names a shelf's inventory. That of a live one has no survivor.
 func (in *Inputs) Source(id object.ShelfID) Source {
 	if i := slices.IndexFunc(in.Sources, func(s Source) bool { return s.Shelf == id }); i >= 0 {

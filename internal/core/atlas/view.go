@@ -30,6 +30,7 @@ type View struct {
 	strandedShelves int
 	epoch           object.Epoch
 	recoveryCut     Version
+	recovering      object.ShelfID
 }
 
 // NewView indexes an atlas.
@@ -58,6 +59,9 @@ func NewView(a *Atlas) *View {
 		if s.Stranded {
 			v.strandedShelves++
 		}
+		if s.Recovering() {
+			v.recovering = s.ID
+		}
 	}
 	return v
 }
@@ -67,6 +71,9 @@ func (v *View) Epoch() object.Epoch { return v.epoch }
 
 // RecoveryCut is Atlas.RecoveryCut, without the search.
 func (v *View) RecoveryCut() Version { return v.recoveryCut }
+
+// RecoveringShelf is one of the shelves that are being recovered, or 0.
+func (v *View) RecoveringShelf() object.ShelfID { return v.recovering }
 
 // ProxiesIn lists a region's proxies, oldest first.
 func (v *View) ProxiesIn(region RegionID) []object.ProxyID { return v.proxies[region] }

@@ -16,6 +16,17 @@ func irreplaceable(p *plan, successor *atlas.Shelf) []object.ProxyID {
 	return unmatched(p, successor.Inputs.Sources)
 }
 
+// mustBeMerged reports whether a whole plan lacks a better log, and has the only copy of survivors that have all been given up.
+// No other plan can then have both, unless this one is among its inputs.
+func mustBeMerged(p *plan, successor *atlas.Shelf) bool {
+	gone := irreplaceable(p, successor)
+	awaited := func(source atlas.Source) bool {
+		return slices.Contains(gone, source.Survivor) && p.next.Awaits(p.next.Shelf(source.Shelf), source.Survivor)
+	}
+	return len(gone) > 0 && p.news.led(successor.ID) && !slices.ContainsFunc(successor.Inputs.Sources, awaited) &&
+		len(betterLogs(p, successor, successor.Inputs.Sources)) > 0
+}
+
 // unmatched lists the survivors of those sources for which no proxy that answers has as good a log.
 func unmatched(p *plan, sources []atlas.Source) (survivors []object.ProxyID) {
 	for _, source := range sources {

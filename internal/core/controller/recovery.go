@@ -27,6 +27,15 @@ func (p recoveryPlanner) recover() {
 		return
 	}
 	successor := p.hiddenSuccessor()
+	if successor != nil && mustBeMerged(p.plan, successor) {
+		for _, id := range append(successor.Inputs.Lost(), successor.ID) {
+			p.next.Shelf(id).AssumedStopped = true // their fence has held, and the successor has never served
+		}
+		p.next.DeclareLost(successor)
+		p.rearranged = true
+		p.recover()
+		return
+	}
 	if successor != nil && successor.Inputs != nil && p.outdated(successor) {
 		shelfPlanner{p.plan}.end(successor)
 		successor = nil

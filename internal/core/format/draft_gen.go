@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "994bdd4d06acb13a"
+const goldenDigest = "3956d74855167c7d"

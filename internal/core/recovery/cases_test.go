@@ -184,7 +184,7 @@ func TestWhatASuccessorInDoubtHasLeft(t *testing.T) {
 }
 
 // Shelf 2 is a successor in doubt, with a plan for shelves 1 and 3. Since then 1 has got a better survivor, and 3 has lost its own.
-func TestAPlanNamesTheLogsThatAPlanInDoubtWasMadeFrom(t *testing.T) {
+func TestAPlanNamesTheBestLogsThatItOrAPlanInDoubtWasMadeFrom(t *testing.T) {
 	plan := shelf.Revival{
 		Objects: []*object.Object{{Key: key, Value: []byte("old"), Moves: 1 << 40}},
 		Report:  atlas.RecoveryReport{Sources: []atlas.Source{{Shelf: 1}, {Shelf: 3, Term: 3}}, Through: key},
@@ -195,9 +195,62 @@ func TestAPlanNamesTheLogsThatAPlanInDoubtWasMadeFrom(t *testing.T) {
 	f.addSurvivor(replay(2, entry(shelf.Change{Revive: &plan})))
 	f.Sources[0].Term++
 	f.Sources = append(f.Sources, atlas.Source{Shelf: 3})
-	want := []atlas.Source{plan.Report.Sources[0], f.Sources[1], plan.Report.Sources[1]}
+	want := []atlas.Source{f.Sources[0], f.Sources[1], plan.Report.Sources[1]}
 	if got := f.loadAtOnce().Recovery.Sources; !slices.Equal(got, want) {
 		t.Errorf("the sources are %+v, not %+v", got, want)
+	}
+}
+
+// Bug 417. The same shelves. The earlier plan has the key as it was after five moves.
+func TestAPlanInDoubtGivesWayToABetterLogNameByName(t *testing.T) {
+	left := func(moves object.Moves) *shelf.State {
+		return holding(1, shelf.Revival{Objects: at(moves - 1)}, giveTo(3))
+	}
+	for name, c := range map[string]struct {
+		better    *shelf.State
+		unplanned bool
+		want      string
+	}{
+		"it has been written since":  {better: holding(1, shelf.Revival{Objects: at(5)}), want: "revived 1"},
+		"it has come since":          {better: holding(1, shelf.Revival{Objects: at(6)}), want: "revived 1"},
+		"it has been created since":  {better: holding(1, shelf.Revival{Objects: at(1)}), unplanned: true, want: "revived 1"},
+		"it has been given since":    {better: left(6), want: "revived 1"},
+		"it has moved on since":      {better: holding(1, shelf.Revival{Forwards: arrow(3, 6)}), want: "lost "},
+		"it has been deleted since":  {better: holding(1, shelf.Revival{Buckets: bucket(5, nil)}), want: "lost "},
+		"it was created later":       {better: holding(1, shelf.Revival{Buckets: bucket(4, nil)}), want: "revived planned"},
+		"it had gone to the other":   {better: left(5), want: "revived planned"},
+		"that log lacks its move":    {better: holding(1, shelf.Revival{Objects: at(4)}), want: "revived planned"},
+		"it was always on the other": {better: holding(1, shelf.Revival{}), want: "revived planned"},
+	} {
+		f := newFixed()
+		moves := leapMoves(5, &f.Inputs)
+		plan := shelf.Revival{Objects: []*object.Object{{Key: key, Value: []byte("planned"), Moves: moves}}, Buckets: bucket(moves, arrow(2, moves))}
+		if c.unplanned {
+			plan = shelf.Revival{Buckets: bucket(moves, nil)}
+		}
+		plan.Report = atlas.RecoveryReport{Sources: []atlas.Source{{Shelf: 1}, {Shelf: 3, Term: 3}}, Through: key}
+		f.Floor, f.Unreported = 3<<40, []object.ShelfID{2}
+		f.addSurvivor(c.better)
+		f.addSurvivor(replay(2, entry(shelf.Change{Revive: &plan})))
+		f.Sources = append(f.Sources, atlas.Source{Shelf: 3})
+		s := f.loadAtOnce()
+		if o := s.Objects.Peek(key); fate(s)+" "+string(o.Value) != c.want || o.Moves <= moves {
+			t.Errorf("%s: it is %s, as %+v", name, fate(s), o)
+		}
+	}
+}
+
+// Bug 300. Shelf 2 is a successor in doubt. One recovery had ended before its own began.
+func TestWhatHasLeftASuccessorInDoubtIsReported(t *testing.T) {
+	for moves, want := range map[object.Moves]int{6: 0, 1<<40 + 6: 0, 2<<40 + 6: 1} {
+		f := newFixed()
+		f.Floor, f.Unreported = 3<<40, []object.ShelfID{2}
+		f.addSurvivor(holding(1, shelf.Revival{Objects: at(5)}))
+		f.Sources = append(f.Sources, atlas.Source{Shelf: 2})
+		f.addLive(holding(3, shelf.Revival{Objects: at(moves)}))
+		if s := f.loadAtOnce(); fate(s) != "left alone" || s.Recovery.Revived.Count != want {
+			t.Errorf("after %d moves it is %s, and the report is %+v", moves, fate(s), s.Recovery)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@
 // The inputs never change, and the plan depends on nothing else. So any leader of the successor goes on from the last
 // name in its log. If an input is gone, or a better survivor turns up, or the successor fails, the controller discards it and
 // begins again at step 2 with another. Nobody has seen anything of it, and the frozen replicas stay until step 4.
-// But a survivor may die, and a whole plan is then the only copy of its log. Such a plan is never discarded. If it
-// cannot be published either, it is held for the operator (controller/onlycopy.go). So is a later plan
-// that has taken its values, and has thereby passed over a better log.
+// But a survivor may die, and a whole plan is then the only copy of its log. Such a plan is never discarded. If another
+// shelf gets a better log, it is held until that survivor returns or is given up (controller/onlycopy.go). In the second case
+// it becomes an input of the next plan, which takes each name from whichever has it later (earlier.go).
 package recovery

@@ -114,7 +114,7 @@ func (l *Loader) load(part *shelf.Revival) {
 	l.leader.BulkSent(l.leader.ID(), part.Msgsize())
 	l.leader.OnCommit(custody.Urgent, func() {
 		// The log gets all the keys, because the atlas lists only so many, and not for ever.
-		if r := &part.Report; len(part.Objects)+r.Buckets > 0 {
+		if r := &part.Report; len(part.Objects)+r.Revived.Count+r.Buckets > 0 {
 			l.env.Log.Warn("recovered", "successor", l.leader.ID(), "revived", r.Revived.Keys, "absent", r.Absent.Keys, "lost", r.Lost.Keys, "buckets", r.Buckets)
 		}
 	})

@@ -91,28 +91,60 @@ func TestAPlanWithTheOnlyCopyOfOneShelfIsHeldWhenAnotherGetsABetterLog(t *testin
 		l := newTwoLosses(t)
 		l.voters[1].Restart()
 		l.mustBeHeld(l.voters[1])
-		l.remove(l.survivors...)
-		l.mustBeHeld(l.voters[1])
 		l.voters[1].Kill()
+		l.mustBeHeld(l.voters[1])
 		l.remove(l.voters[1])
 		l.mustEndWithBoth(l.value)
 	})
+	t.Run("until the survivor is given up, which loses neither", func(t *testing.T) {
+		l := newTwoLosses(t)
+		l.voters[1].Restart()
+		l.mustBeHeld(l.voters[1])
+		l.remove(l.survivors...)
+		l.until("another successor", func() bool { return l.successor().ID != l.plan })
+		l.approve(l.awaitPlan())
+		l.mustEndWithBoth("2")
+	})
 }
 
-// Bug 417. The first plan's counts have leapt, so the next has its values for both shelves.
+// recoverPlan loses the successor as the better log returns, and gives up the second shelf's survivors.
+func (l *twoLosses) recoverPlan() {
+	first := l.plan
+	story.Intercept(l.Stage, func(sent story.Sent[*replica.Message]) bool { return object.ShelfID(sent.Message.Group) == first })
+	l.voters[1].Restart()
+	l.Advance(time.Minute)
+	l.giveUp(true)
+	for _, id := range []object.ShelfID{l.lost, l.second} {
+		l.Command(far, atlas.Command{Recover: id, AssumeStopped: true})
+	}
+	l.until("new inputs", func() bool { return l.successor().ID != first && l.successor().Inputs != nil })
+	l.plan = l.successor().ID
+}
+
+// Bug 417. The first plan's counts have leapt, and it has the only copy of the second shelf.
+func TestAPlanInDoubtHidesNoBetterLog(t *testing.T) {
+	l := newTwoLosses(t)
+	l.recoverPlan()
+	l.approve(l.awaitPlan())
+	l.mustEndWithBoth("2")
+}
+
+// In an upgrade, a proxy of format 2 may make the plan. That keeps the first plan's values for both shelves, and names their sources.
 func TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog(t *testing.T) {
 	replan := func(t *testing.T) *twoLosses {
 		l := newTwoLosses(t)
-		first := l.plan
-		story.Intercept(l.Stage, func(sent story.Sent[*replica.Message]) bool { return object.ShelfID(sent.Message.Group) == first })
-		l.voters[1].Restart()
-		l.Advance(time.Minute)
-		l.giveUp(true)
-		for _, id := range []object.ShelfID{l.lost, l.second} {
-			l.Command(far, atlas.Command{Recover: id, AssumeStopped: true})
-		}
-		l.until("new inputs", func() bool { return l.successor().ID != first && l.successor().Inputs != nil })
-		l.plan = l.successor().ID
+		stale := l.successor().Inputs.Source(l.lost)
+		story.Watch(l.Stage, func(sent story.Sent[*atlas.Report]) bool {
+			for i, s := range sent.Message.Shelves {
+				if s.ID == l.plan && s.Recovery.Covers(l.lost) {
+					report := *s.Recovery
+					report.Sources = append(slices.DeleteFunc(slices.Clone(report.Sources), func(s atlas.Source) bool { return s.Shelf == l.lost }), stale)
+					sent.Message.Shelves[i].Recovery = &report
+				}
+			}
+			return false
+		})
+		l.recoverPlan()
 		return l
 	}
 	t.Run("until the survivor returns", func(t *testing.T) {
@@ -124,14 +156,6 @@ func TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog(t *testing.T) {
 		l.until("another successor", func() bool { return l.successor().ID != l.plan })
 		l.approve(l.awaitPlan())
 		l.mustEndWithBoth("2")
-	})
-	t.Run("until the better log is given up", func(t *testing.T) {
-		l := replan(t)
-		l.mustBeHeld(l.voters[1])
-		l.voters[1].Kill()
-		l.mustBeHeld(l.voters[1])
-		l.remove(l.voters[1])
-		l.mustEndWithBoth(l.value)
 	})
 	t.Run("even if the controller no longer hears of that log", func(t *testing.T) {
 		l := replan(t)

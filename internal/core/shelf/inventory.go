@@ -37,11 +37,14 @@ func (inv *Inventory) Summary() *Summary {
 	for lane := range s.Lanes {
 		summary.Newest = max(summary.Newest, lane.Peer)
 	}
-	if s.Recovery != nil && len(s.Lanes) == 0 { // it fences the lost shelves as it opens
+	if s.OnlyPlanned() {
 		summary.PlannedFrom = s.Recovery.Sources
 	}
 	return summary
 }
+
+// OnlyPlanned reports whether the state is a successor's, from before it served. It fences the lost shelves as it opens.
+func (s *State) OnlyPlanned() bool { return s.Recovery != nil && len(s.Lanes) == 0 }
 
 // Took has the last number that the shelf has taken on each lane.
 func (s *State) Took() (marks []atlas.LaneMark) {

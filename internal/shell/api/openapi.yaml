@@ -647,7 +647,7 @@ paths:
     get:
       operationId: followUpOutcome
       summary: Tell what became of a scheduled call (scope admin)
-      description: The answer is 404 unless it has run, and 410 once receipts as old as its due time have expired.
+      description: The answer is 404 unless it has run, and 410 once receipts as old as its due time have expired, or were lost with a shelf.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: key, in: query, required: true, description: The call's first key., schema: {$ref: "#/components/schemas/Key"}}
@@ -1456,10 +1456,10 @@ components:
               survivor: {type: string, description: The proxy whose log stood in for the shelf. Empty if there was none.}
               term: {type: integer}
               index: {type: integer}
-              inherited_from: {type: array, items: {type: integer}, description: "The retired or lost shelves that it had taken over. If the survivor missed that, their objects are lost and in no list, however old."}
+              inherited_from: {type: array, items: {type: integer}, description: "The retired or lost shelves that it had taken over, or may have. If the survivor missed that, their objects are lost and in no list, however old."}
         successor: {type: integer, description: "The new shelf, and the number of the plan. It is 0 until there is one, and may change until the recovery is done."}
         done: {type: boolean}
-        better_logs: {type: array, items: {type: string}, description: "Proxies whose logs the plan cannot use, since it may have the only copy of those of the awaited proxies. It is held until those return, or these are given up."}
+        better_logs: {type: array, items: {type: string}, description: "Proxies whose logs the plan cannot use, since it may have the only copy of those of the awaited proxies. It is held until those return, or either are given up."}
         awaits_approval: {type: boolean, description: "The rest is a plan, of which nothing takes effect until it is approved."}
         awaited_shelves: {type: array, items: {type: integer}}
         unfenced: {type: array, items: {type: integer}, description: Lost shelves that may still be serving. Start one of their voters or recover them with assume_stopped.}
@@ -1468,7 +1468,7 @@ components:
         absent: {$ref: "#/components/schemas/KeyList"}
         lost: {$ref: "#/components/schemas/KeyList"}
         rebuilt_buckets: {type: integer}
-        incomplete: {type: boolean, description: "The atlas was recovered meanwhile, and may have forgotten a published plan. What that revived may be in no list."}
+        incomplete: {type: boolean, description: "An earlier plan may have served, and its report is gone. Its keys are listed, but one that it lost and that was written since counts as revived."}
         receipt_horizon: {type: string, format: date-time, description: No operation ID dated up to this runs on a recovered name.}
     KeyList:
       type: object

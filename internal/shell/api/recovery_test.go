@@ -71,12 +71,29 @@ func TestAReportNamesTheShelvesThatALostOneHadTakenOver(t *testing.T) {
 	next.Shelves = []atlas.Shelf{
 		{ID: 1, Home: 2, State: atlas.Retired, Successor: 4},
 		{ID: 2, Home: 1, State: atlas.Lost, Successor: 4},
-		{ID: 3, Home: 2, State: atlas.Retired, Successor: 5},
+		{ID: 3, Home: 2, State: atlas.Retired, Successor: 5, Heirs: []object.ShelfID{5}},
 		{ID: 4, Home: 1, State: atlas.Lost, Successor: 5},
 		{ID: 5, Home: 1, State: atlas.Open, Recovery: &atlas.RecoveryReport{}},
+		{ID: 6, Home: 2, State: atlas.Retiring, Successor: 5, Heirs: []object.ShelfID{4, 5}},
+		{ID: 7, Home: 2, State: atlas.Retired, Successor: 5}, // before its heirs could be recorded
+		{ID: 8, Home: 2, State: atlas.Retired},               // and never opened
 	}
 	h.atlas.Store(next)
-	h.expect(h.send("GET /v1/shelves/4/recovery", ""), 200, `"inherited_from":[1,2]`)
+	h.expect(h.send("GET /v1/shelves/4/recovery", ""), 200, `"inherited_from":[1,2,6,7]`)
+}
+
+// Bug 1150.
+func TestAPlanIsNotShownForAShelfThatItDoesNotCover(t *testing.T) {
+	h := start(t, Config{})
+	next, sources := h.Atlas().Edit(), []atlas.Source{{Shelf: 1}}
+	next.Shelves = []atlas.Shelf{
+		{ID: 1, Home: 1, State: atlas.Lost, Stranded: true, Successor: 3, Review: true},
+		{ID: 2, Home: 2, State: atlas.Lost, Stranded: true, Successor: 3},
+		{ID: 3, Home: 1, Inputs: &atlas.Inputs{Sources: sources}, Recovery: &atlas.RecoveryReport{Sources: sources}},
+	}
+	h.atlas.Store(next)
+	h.expect(h.send("GET /v1/shelves/1/recovery", ""), 200, `"awaits_approval":true`)
+	h.expect(h.send("GET /v1/shelves/2/recovery", ""), 200, `"successor":0,"done":false,"awaited_shelves":[3]`)
 }
 
 // Its survivors would seem to be silent, and the operator might give them up.

@@ -92,6 +92,9 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 	var waitingOn atlas.WaitingOn
 	var found atlas.RecoveryReport
 	successor := n.Shelf(lost.Successor)
+	if successor != nil && successor.Inputs != nil && !successor.Inputs.Recovers(lost.ID) {
+		return describeQueued(lost)
+	}
 	if successor != nil && successor.Recovery != nil {
 		found = *successor.Recovery
 	}
@@ -105,9 +108,7 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 	for _, id := range waitingOn.Shelves {
 		r.AwaitedShelves = append(r.AwaitedShelves, uint32(id))
 	}
-	for _, id := range waitingOn.Unfenced {
-		r.Unfenced = append(r.Unfenced, uint32(id))
-	}
+	r.Unfenced = describeShelfIDs(waitingOn.Unfenced)
 	r.BetterLogs = n.proxies(waitingOn.BetterLogs)
 	r.AwaitsApproval = successor != nil && n.AwaitsApproval(successor)
 	if r.Done || r.AwaitsApproval {
@@ -118,7 +119,7 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 			continue
 		}
 		r.Incomplete = r.Incomplete || s.LostItsReport()
-		shelf := client.LostShelf{ID: uint32(s.ID), InheritedFrom: predecessors(n.Shelves, s.ID)}
+		shelf := client.LostShelf{ID: uint32(s.ID), InheritedFrom: describeShelfIDs(n.Predecessors(s.ID))}
 		if i := slices.IndexFunc(found.Sources, func(source atlas.Source) bool { return source.Shelf == s.ID }); i >= 0 {
 			shelf.Survivor, shelf.Term, shelf.Index = n.proxy(found.Sources[i].Survivor), found.Sources[i].Term, found.Sources[i].Index
 		}
@@ -127,13 +128,20 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 	return r
 }
 
-func predecessors(shelves []atlas.Shelf, of object.ShelfID) (ids []uint32) {
-	for i := range shelves {
-		if shelves[i].Successor == of {
-			ids = append(ids, uint32(shelves[i].ID))
-		}
+// describeQueued is for a shelf that was given up too late for the plan under way, and waits for the next.
+func describeQueued(lost *atlas.Shelf) client.Recovery {
+	none := describeKeys(atlas.KeyList{})
+	return client.Recovery{
+		Shelves: []client.LostShelf{{ID: uint32(lost.ID)}}, AwaitedShelves: []uint32{uint32(lost.Successor)}, AwaitedProxies: []string{},
+		Revived: none, Absent: none, Lost: none,
 	}
-	return ids
+}
+
+func describeShelfIDs(ids []object.ShelfID) (numbers []uint32) {
+	for _, id := range ids {
+		numbers = append(numbers, uint32(id))
+	}
+	return numbers
 }
 
 func describeKeys(list atlas.KeyList) client.KeyList {

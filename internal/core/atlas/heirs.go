@@ -1,0 +1,33 @@
+package atlas
+
+import (
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+// HeirsSince is the cluster version from which the atlas keeps Shelf.Heirs.
+const HeirsSince format.Version = 3
+
+// Retire has a shelf that is open or retiring give its objects to another, in an atlas that came from Edit.
+func (a *Atlas) Retire(s *Shelf, heir object.ShelfID) {
+	if a.Format.InUse >= HeirsSince && s.knowsHeirs() && !slices.Contains(s.Heirs, heir) {
+		s.Heirs = append(slices.Clone(s.Heirs), heir)
+	}
+	s.State = Retiring
+	s.Successor = heir
+}
+
+func (s *Shelf) knowsHeirs() bool { return len(s.Heirs) > 0 || s.Successor == 0 || s.State == Lost }
+
+// Predecessors lists the shelves whose objects one may have taken over. A shelf that retires gets another
+// successor when its first fails. So one whose heirs were not recorded may have given its objects to any.
+func (a *Atlas) Predecessors(of object.ShelfID) (ids []object.ShelfID) {
+	for i := range a.Shelves {
+		if s := &a.Shelves[i]; s.ID != of && (s.Successor == of || slices.Contains(s.Heirs, of) || !s.knowsHeirs()) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
