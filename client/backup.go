@@ -10,6 +10,7 @@ import (
 )
 
 // These are the steps of `fletch backup` and `fletch restore`, which docs/backup.md describes.
+// Over a narrow link, take them WithPatience.
 
 // Cut is a backup under way.
 type Cut struct {
@@ -118,7 +119,7 @@ func (c *Client) At(urls ...string) (*Client, error) {
 func (c *Client) KeepCut(ctx context.Context, id string, secrets bool) (Cut, error) {
 	var cut Cut
 	path := fmt.Sprintf("/v1/cuts/%s?secrets=%t", url.PathEscape(id), secrets)
-	err := c.do(ctx, &request{method: http.MethodPut, path: path, commandID: NewID()}, &cut) // or a late attempt would begin it again
+	err := c.haul(ctx, &request{method: http.MethodPut, path: path, commandID: NewID()}, &cut) // or a late attempt would begin it again
 	return cut, err
 }
 
@@ -130,13 +131,13 @@ func (c *Client) EndCut(ctx context.Context, id string) error {
 // PartSummary describes a shelf's part of a cut, in an encoding that may change with each
 // release. The client must be one of the shelf's replicas.
 func (c *Client) PartSummary(ctx context.Context, cut uint64, shelf uint32) (encoded []byte, err error) {
-	err = c.get(ctx, fmt.Sprintf("/v1/parts?cut=%d&shelf=%d", cut, shelf), (*verbatim)(&encoded))
+	err = c.haul(ctx, &request{method: http.MethodGet, path: fmt.Sprintf("/v1/parts?cut=%d&shelf=%d", cut, shelf)}, (*verbatim)(&encoded))
 	return encoded, err
 }
 
 // PartPage is PartSummary for the part's entries from some position on.
 func (c *Client) PartPage(ctx context.Context, cut uint64, shelf uint32, from int) (encoded []byte, err error) {
-	err = c.get(ctx, fmt.Sprintf("/v1/parts?cut=%d&shelf=%d&from=%d", cut, shelf, from), (*verbatim)(&encoded))
+	err = c.haul(ctx, &request{method: http.MethodGet, path: fmt.Sprintf("/v1/parts?cut=%d&shelf=%d&from=%d", cut, shelf, from)}, (*verbatim)(&encoded))
 	return encoded, err
 }
 
@@ -148,7 +149,7 @@ func (c *Client) BeginRestore(ctx context.Context, id string, spec RestoreSpec) 
 
 // RestoreObjects loads up to 8 MiB of JSON lines, once the restore's stage is loading. Lines may be sent again.
 func (c *Client) RestoreObjects(ctx context.Context, id string, lines []byte) error {
-	return c.do(ctx, &request{
+	return c.haul(ctx, &request{
 		method: http.MethodPost, path: "/v1/restores/" + url.PathEscape(id) + "/objects", serial: true,
 		body: lines, header: http.Header{"Content-Type": {"application/jsonl"}},
 	}, &struct{}{})
@@ -164,6 +165,6 @@ func (c *Client) restore(ctx context.Context, method, path string, in any) (rest
 	if err != nil {
 		return restore, failure(Refused, err)
 	}
-	err = c.do(ctx, &request{method: method, path: path, body: body, serial: true}, &restore)
+	err = c.haul(ctx, &request{method: method, path: path, body: body, serial: true}, &restore)
 	return restore, err
 }

@@ -46,10 +46,14 @@ type transfer struct {
 // note takes an attempt's new count of bytes. A pace at which they would not all cross in time is no progress.
 func (t *transfer) note(done, total int64, began, deadline time.Time) {
 	if float64(done+tlsRecord)*deadline.Sub(began).Seconds() >= float64(total)*time.Since(began).Seconds() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.movedAt = time.Now()
+		t.move()
 	}
+}
+
+func (t *transfer) move() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.movedAt = time.Now()
 }
 
 // holdsUntil is the time before which no copy should share the link.

@@ -133,18 +133,15 @@ If the restore is interrupted, the same command finishes it. See docs/backup.md.
 	}
 	var options backup.RestoreOptions
 	cmd.Flags().BoolVar(&options.NoEndpoints, "no-endpoints", false, "leave out the endpoints, so that pending messages are not sent")
-	cmd.Flags().DurationVar(&options.Patience, "patience", backup.DefaultPatience, "how long any one step may take")
+	cmd.Flags().DurationVar(&options.Patience, "patience", backup.DefaultPatience, "how long any one step may go without progress")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		bar := newBar(out)
 		source, err := verify(ctx, args[0], options.Patience, bar)
 		if err != nil {
 			return fmt.Errorf("nothing has been restored: %w", err)
 		}
-		if options.JustEmptied, err = clearExamples(ctx, c); err != nil {
-			return err
-		}
 		options.Progress = bar.show
-		restore, err := source.Restore(ctx, c, options)
+		restore, err := restoreOverExamples(ctx, c, source, options)
 		bar.clear()
 		if err != nil && restore.Stage != "" {
 			return hinted(errors.New(err.Error()), "the cluster serves nothing until the restore is finished, which the same command does")

@@ -1,41 +1,82 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop/demo"
 	"github.com/halden-market/fletch/examples/storefront"
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/backup"
 )
 
-// clearExamples empties a cluster of `fletch dev` that has nothing but its examples, as they
-// were created, so that it counts as new. It leaves any other cluster alone, and reports whether it deleted anything.
-func clearExamples(ctx context.Context, c *client.Client) (cleared bool, err error) {
-	status, err := c.Status(ctx)
-	if err != nil || status.Restore != nil || !slices.ContainsFunc(status.Modules, func(m client.Module) bool { return m.Name == storefront.Module }) {
-		return false, err
+// restoreOverExamples counts a cluster of `fletch dev` as new, if it has nothing but its examples, as they were created.
+// It deletes those only if they are all that the cluster objects to, and puts them back if it is refused even so.
+func restoreOverExamples(ctx context.Context, c *client.Client, source *backup.Source, options backup.RestoreOptions) (client.Restore, error) {
+	restore, refusal := source.Restore(ctx, c, options)
+	if e, ok := errors.AsType[*client.Error](refusal); !ok || !strings.Contains(e.Detail, atlas.ErrNotEmpty.Error()) {
+		return restore, refusal
 	}
-	var examples []string
+	examples, err := untouchedExamples(ctx, c)
+	if len(examples) == 0 {
+		return restore, cmp.Or(err, refusal)
+	}
+	if err = deleteExamples(ctx, c, examples); err == nil {
+		options.JustEmptied = true
+		restore, err = source.Restore(ctx, c, options)
+	}
+	if err != nil && restore.Stage == "" {
+		err = errors.Join(err, putExamplesBack(context.WithoutCancel(ctx), c, examples))
+	}
+	return restore, err
+}
+
+// untouchedExamples returns none if the cluster has any other object.
+func untouchedExamples(ctx context.Context, c *client.Client) (examples []client.Object, err error) {
+	status, err := c.Status(ctx)
+	if err != nil || !slices.ContainsFunc(status.Modules, func(m client.Module) bool { return m.Name == storefront.Module }) {
+		return nil, err
+	}
 	for o, err := range c.Objects(ctx, "") {
 		if err != nil || !isExample(o) {
-			return false, err
+			return nil, err
 		}
-		examples = append(examples, o.Key)
+		examples = append(examples, o)
 	}
+	return examples, nil
+}
+
+func deleteExamples(ctx context.Context, c *client.Client, examples []client.Object) error {
 	const keysInTxn = 16
-	for keys := range slices.Chunk(examples, keysInTxn) {
-		txn := client.Txn{If: map[string]uint64{}, Delete: keys}
-		for _, key := range keys {
-			txn.If[key] = 1
+	for some := range slices.Chunk(examples, keysInTxn) {
+		txn := client.Txn{If: map[string]uint64{}}
+		for _, o := range some {
+			txn.If[o.Key] = o.Version
+			txn.Delete = append(txn.Delete, o.Key)
 		}
 		if _, err := c.Txn(ctx, txn); err != nil {
-			return false, err
+			return err
 		}
 	}
-	return len(examples) > 0, nil
+	return nil
+}
+
+// putExamplesBack leaves alone those that exist.
+func putExamplesBack(ctx context.Context, c *client.Client, examples []client.Object) error {
+	for _, o := range examples {
+		_, err := c.Txn(ctx, client.Txn{If: map[string]uint64{o.Key: 0}, Put: map[string]any{o.Key: o.Value}})
+		if err != nil && client.OutcomeOf(err) != client.Rejected {
+			return fmt.Errorf("the examples were deleted, and could not be put back: %w", err)
+		}
+	}
+	return nil
 }
 
 // isExample goes by the value too, since anybody may have put her own under an example's key.

@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -13,14 +16,14 @@ import (
 // older than the name. A deletion that only the lost disks knew of is then a lost write like any other.
 
 // Salvaged makes a part of all that a replica's disk has. Its last entries may not have committed,
-// but may as well have been confirmed. Past is the atlas's.
-func Salvaged(saved *replica.Saved, past object.Millis) (*Part, error) {
+// but may as well have been confirmed. Past is the atlas's. The remnant has no reader yet.
+func Salvaged(saved *replica.Saved, past object.Millis) (*Part, *Remnant, error) {
 	id := object.ShelfID(saved.Group)
 	state, decoded := saved.Snapshot.Decoded.(*shelf.State)
 	if !decoded {
 		var err error
 		if state, err = shelf.Restore(id, saved.Snapshot.Bytes()); err != nil {
-			return nil, fmt.Errorf("the snapshot of shelf %d: %w", id, err)
+			return nil, nil, fmt.Errorf("the snapshot of shelf %d: %w", id, err)
 		}
 	}
 	for _, e := range saved.Entries {
@@ -28,25 +31,110 @@ func Salvaged(saved *replica.Saved, past object.Millis) (*Part, error) {
 			continue
 		}
 		if err := state.Replay(e.Data); err != nil {
-			return nil, fmt.Errorf("entry %d of shelf %d: %w", e.Index, id, err)
+			return nil, nil, fmt.Errorf("entry %d of shelf %d: %w", e.Index, id, err)
 		}
 	}
-	return &Part{contents: state.Contents(), past: past, summary: Summary{Shelf: id}}, nil
+	part := &Part{contents: state.Contents(), past: past, summary: Summary{Shelf: id}}
+	remnant := &Remnant{Log: LogOf(saved), Summary: new(*part.Summary()), unserved: state.OnlyPlanned()} // a copy, or it would keep the part in memory
+	if remnant.unserved {
+		remnant.plannedFrom = state.Recovery.Sources
+	}
+	return part, remnant, nil
 }
 
-// MergeSalvaged is Merge for such parts. Lost is told each name that its bucket lists, and of which no copy is left.
-func (w *Whole) MergeSalvaged(parts []Reader, yield func(*Entry) error, lost func(object.Key)) error {
-	cursors, err := newCursors(parts)
+// LogOf names the last entry of a replica that has a snapshot.
+func LogOf(saved *replica.Saved) atlas.Source {
+	last := atlas.Source{Shelf: object.ShelfID(saved.Group), Term: saved.Snapshot.Term, Index: saved.Snapshot.Index}
+	if n := len(saved.Entries); n > 0 {
+		last.Term, last.Index = saved.Entries[n-1].Term, saved.Entries[n-1].Index
+	}
+	return last
+}
+
+// Remnant is the best replica that is left of a shelf.
+type Remnant struct {
+	Log     atlas.Source
+	Summary *Summary
+	Read    Reader
+	// unserved is set for a successor that has logged nothing but its plan. plannedFrom is empty until that is whole.
+	unserved    bool
+	plannedFrom []atlas.Source
+}
+
+// role is what a part's copies are to a recovery that was under way.
+type role uint8
+
+const (
+	bystander role = iota
+	planned        // it is a plan that has not been published
+	source         // it is a lost shelf's log, and no plan has seen a better one
+)
+
+// Salvage merges remnants.
+//
+// A plan's counts have leapt, so its copies would outrank all others. But nobody has seen one that was never published.
+// It is left out if the remnants have as good logs as it was made from. Otherwise it has the only copy
+// of some log, and counts for the names of which no such log has as late a copy.
+type Salvage struct {
+	Whole
+	sources []*cursor
+}
+
+// NewSalvage takes the newest atlas, and the remnants of the shelves that may have anything by it.
+func NewSalvage(a *atlas.Atlas, remnants []*Remnant) *Salvage {
+	var logs atlas.Inputs
+	var seen []atlas.Source
+	for _, r := range remnants {
+		logs.Sources = append(logs.Sources, r.Log)
+		seen = append(seen, r.plannedFrom...)
+	}
+	s := &Salvage{}
+	for _, r := range remnants {
+		part, summary, listed := &cursor{read: r.Read}, *r.Summary, a.Shelf(r.Log.Shelf)
+		outranks := func(other atlas.Source) bool { return other.Shelf == r.Log.Shelf && other.Outranks(r.Log) }
+		switch unpublished := r.unserved && (listed == nil || listed.State == atlas.Creating || listed.LostItsReport()); {
+		case unpublished && logs.Supersede(r.plannedFrom):
+			continue
+		case unpublished:
+			part.role = planned
+			summary.Buckets = nil
+		case a.IsLost(r.Log.Shelf) && !slices.ContainsFunc(seen, outranks):
+			part.role = source
+		}
+		s.Add(&summary)
+		s.sources = append(s.sources, part)
+	}
+	return s
+}
+
+// Merge yields the objects in the order of their keys. Lost is told each name that its bucket lists, and of which no copy is left.
+func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err error) {
+	var cursors cursors
+	for _, part := range s.sources {
+		err = errors.Join(err, cursors.add(part))
+	}
 	for err == nil && len(cursors) > 0 {
 		var found copies
-		switch found, err = w.next(&cursors); {
+		found, err = s.next(&cursors)
+		switch best := found.salvaged(); {
 		case err != nil:
-		case found.newest == nil && found.inUse:
+		case best == nil && found.inUse:
 			lost(found.key)
-		case found.newest.carries():
-			found.newest.FollowUps = object.FailCalls(found.newest.FollowUps, "its cluster was lost and has been salvaged, so it may have run already")
-			err = yield(found.newest)
+		case best.carries():
+			best.FollowUps = object.FailCalls(best.FollowUps, "its cluster was lost and has been salvaged, so it may have run already")
+			err = yield(best)
 		}
 	}
 	return err
 }
+
+// salvaged is the copy to keep, or nil.
+func (c *copies) salvaged() *Entry {
+	plan, log := c.newest[planned], c.newest[source]
+	if plan != nil && log != nil && log.Rank.unleapt() >= plan.Rank.unleapt() {
+		plan = nil
+	}
+	return newer(newer(plan, log), c.newest[bystander])
+}
+
+func (r Rank) unleapt() Rank { return rankOf(object.Moves(r>>1).Unleapt(), r&1 == 1) }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -17,8 +18,7 @@ func onePage(entries ...backup.Entry) backup.Reader {
 }
 
 func TestASalvageKeepsWhatIsLeftAndNamesWhatIsNot(t *testing.T) {
-	var whole backup.Whole
-	whole.Add(&backup.Summary{Buckets: []backup.BucketCopy{{ID: object.Key("gone").Bucket(), Rank: 1}}})
+	summary := &backup.Summary{Buckets: []backup.BucketCopy{{ID: object.Key("gone").Bucket(), Rank: 1}}}
 	call, message := &object.FollowUp{Call: &object.Call{}}, &object.FollowUp{Message: &object.Message{}}
 	parts := []backup.Reader{
 		onePage(
@@ -31,7 +31,8 @@ func TestASalvageKeepsWhatIsLeftAndNamesWhatIsNot(t *testing.T) {
 	}
 	var kept []backup.Entry
 	var lost []object.Key
-	err := whole.MergeSalvaged(parts, func(e *backup.Entry) error { kept = append(kept, *e); return nil }, func(key object.Key) { lost = append(lost, key) })
+	salvage := backup.NewSalvage(&atlas.Atlas{}, []*backup.Remnant{{Summary: summary, Read: parts[0]}, {Summary: &backup.Summary{}, Read: parts[1]}})
+	err := salvage.Merge(func(e *backup.Entry) error { kept = append(kept, *e); return nil }, func(key object.Key) { lost = append(lost, key) })
 	if err != nil || len(kept) != 1 || string(kept[0].Value) != "new" || !slices.Equal(lost, []object.Key{"gone"}) {
 		t.Fatalf("it keeps %+v, and calls %v lost: %v", kept, lost, err)
 	}

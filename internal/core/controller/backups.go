@@ -31,8 +31,10 @@ func (leases cutLeases) expire(p *plan) (remaining cutLeases) {
 func checkRestorable(p *plan) error {
 	switch reported, empty := emptiness(p); {
 	case p.next.Restore.Stage != atlas.NotRestored:
+	case p.next.CanRestore() != nil:
+		return p.next.CanRestore()
 	case !empty:
-		return errors.New("the cluster has objects, and a restore needs a new, empty one")
+		return atlas.ErrNotEmpty
 	case !reported:
 		return errors.New("the cluster has not settled; try again when `fletch status` says that it has")
 	}

@@ -50,6 +50,9 @@ type Window struct {
 // that out for itself would take the queue of those before it for part of the way.
 func Over(roundTrip time.Duration) Window { return Window{base: roundTrip} }
 
+// Noisy returns a window for small pieces that are confirmed only after the syncs and rounds of several proxies.
+func Noisy() Window { return Window{noisy: true} }
+
 // Size is how many bytes may be under way.
 func (w *Window) Size() int { return Least + w.extra }
 

@@ -19,8 +19,8 @@ type step struct {
 	at     time.Duration
 }
 
-// ThroughLogs returns Steps for small pieces that are confirmed only after the syncs and rounds of several proxies.
-func ThroughLogs() *Steps { return &Steps{window: Window{noisy: true}} }
+// ThroughLogs returns Steps whose window is Noisy.
+func ThroughLogs() *Steps { return &Steps{window: Noisy()} }
 
 // Room is how many more bytes may be sent now.
 func (s *Steps) Room(now time.Duration) int {

@@ -6,50 +6,136 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/flow"
+	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
+// restorer paces a restore, which is bulk. Each shelf has a line, in which the shares of batches wait,
+// and leave in pieces as its window allows. Only a piece is ever sent again.
+//
+// Invariant: a line in which a share waits has a piece under way, whose end moves it on.
+// Each share belongs to a batch, which the tracker ends at its deadline. The shell bounds the bytes of those.
+type restorer struct {
+	env      *env.Env
+	router   *locate.Router
+	requests *tracker
+	lines    map[object.ShelfID]*restoreLine
+}
+
+type restoreLine struct {
+	window  flow.Window
+	waiting []*share
+}
+
+// share is the objects of a batch that have yet to leave for one shelf.
+type share struct {
+	batch   *request
+	objects []wire.Restored
+}
+
+// piecesInWindow spreads a window over its round trip.
+const piecesInWindow = 4
+
 // Restore has the shelves of some objects' buckets create them. Doing it again is harmless, whatever the outcome.
-func (o *Origin) Restore(objects []wire.Restored, timeout time.Duration, done func(object.Outcome)) {
-	missing := make(map[object.Key]bool, len(objects))
-	for i := range objects {
-		missing[objects[i].Key] = true
+func (o *restorer) Restore(objects []wire.Restored, timeout time.Duration, done func(object.Outcome)) {
+	missing := len(objects)
+	batch := o.requests.start(nil, timeout, func(r *request) { r.freeRetry = true }, func(reply wire.Message) (over bool) {
+		switch piece, answered := reply.(*wire.RestoreResponse); {
+		case !answered:
+			done(object.Outcome{Status: object.TimedOut, Detail: "some shelves have not stored their share in time"})
+		case piece.Problem != "":
+			done(object.Outcome{Status: object.Rejected, Detail: piece.Problem})
+		case len(piece.Done) < missing:
+			missing -= len(piece.Done)
+			return false
+		default:
+			done(object.Outcome{})
+		}
+		return true
+	})
+	shares := o.byShelf(objects, nil)
+	for _, id := range slices.Sorted(maps.Keys(shares)) {
+		line := cmp.Or(o.lines[id], &restoreLine{window: flow.Noisy()})
+		o.lines[id] = line
+		line.waiting = append(slices.DeleteFunc(line.waiting, o.over), &share{batch, shares[id]})
+		o.moveOn(line)
+	}
+}
+
+func (o *restorer) over(s *share) bool {
+	return len(s.objects) == 0 || o.requests.pending[s.batch.id] == nil || o.env.Now >= s.batch.deadline
+}
+
+// byShelf sorts objects by the shelves of their buckets, or by those that some lead names.
+func (o *restorer) byShelf(objects []wire.Restored, leads map[object.Key]object.ShelfID) map[object.ShelfID][]wire.Restored {
+	shares := map[object.ShelfID][]wire.Restored{}
+	for _, restored := range objects {
+		id := cmp.Or(leads[restored.Key], o.env.View.BucketShelf(restored.Key.Bucket()))
+		shares[id] = append(shares[id], restored)
+	}
+	return shares
+}
+
+// moveOn sends as many pieces as the line's window has room for.
+func (o *restorer) moveOn(line *restoreLine) {
+	for line.window.Room() > 0 {
+		if line.waiting = slices.DeleteFunc(line.waiting, o.over); len(line.waiting) == 0 {
+			return
+		}
+		next, n, bytes := line.waiting[0], 0, 0
+		for ; n < len(next.objects) && bytes < line.window.Size()/piecesInWindow; n++ {
+			bytes += next.objects[n].Msgsize()
+		}
+		piece, sentAt := slices.Clone(next.objects[:n]), o.env.Now
+		next.objects = next.objects[n:]
+		line.window.Sent(bytes)
+		o.sendPiece(piece, next.batch.deadline-sentAt, func(end *wire.RestoreResponse) {
+			if end == nil { // its deadline may have been near, and says nothing of the shortest round trip
+				line.window.Confirmed(bytes, flow.Patience)
+			} else {
+				line.window.Confirmed(bytes, o.env.Now-sentAt)
+				o.requests.Hear(next.batch.id, end)
+			}
+			o.moveOn(line)
+		})
+	}
+}
+
+// sendPiece tells done that all the objects have been created, or why they cannot be. At its deadline it tells nil.
+func (o *restorer) sendPiece(missing []wire.Restored, timeout time.Duration, done func(*wire.RestoreResponse)) {
+	var keys []object.Key
+	for i := range missing {
+		keys = append(keys, missing[i].Key)
 	}
 	leads := map[object.Key]object.ShelfID{} // each is followed once, and the next try asks the bucket again
-	o.tracker.start(nil, timeout, func(r *request) {
-		shares := map[object.ShelfID][]wire.Restored{}
-		for _, restored := range objects {
-			if missing[restored.Key] {
-				id := cmp.Or(leads[restored.Key], o.env.View.BucketShelf(restored.Key.Bucket()))
-				shares[id] = append(shares[id], restored)
-			}
-		}
+	o.requests.start(nil, timeout, func(r *request) {
+		shares := o.byShelf(missing, leads)
 		clear(leads)
 		for _, id := range slices.Sorted(maps.Keys(shares)) {
 			if r.sends > 1 {
 				o.router.RefreshLeader(id)
 			}
-			o.router.SendToShelf(&wire.RestoreRequest{To: id, ReplyTo: o.tracker.replyTo(r), Objects: shares[id]})
+			o.router.SendToShelf(&wire.RestoreRequest{To: id, ReplyTo: o.requests.replyTo(r), Objects: shares[id]})
 		}
 	}, func(reply wire.Message) (over bool) {
 		response, answered := reply.(*wire.RestoreResponse)
-		switch {
-		case !answered:
-			done(object.Outcome{Status: object.TimedOut, Detail: "some shelves have not stored their share in time"})
-			return true
-		case response.Problem != "":
-			done(object.Outcome{Status: object.Rejected, Detail: response.Problem})
+		if !answered || response.Problem != "" {
+			done(response)
 			return true
 		}
-		for _, key := range response.Done {
-			delete(missing, key)
-		}
+		created := slices.Sorted(slices.Values(response.Done))
+		missing = slices.DeleteFunc(missing, func(restored wire.Restored) bool {
+			_, found := slices.BinarySearch(created, restored.Key)
+			return found
+		})
 		for _, a := range response.Elsewhere {
 			leads[a.Key] = a.Place.Shelf
 		}
 		if len(missing) == 0 {
-			done(object.Outcome{})
+			done(&wire.RestoreResponse{Done: keys})
 		}
 		return len(missing) == 0
 	})

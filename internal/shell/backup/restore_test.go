@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/halden-market/fletch/client"
 )
@@ -39,7 +38,7 @@ func TestTinyObjectsAreLoadedAFewAtATime(t *testing.T) {
 	defer server.Close()
 	c, err := client.New(client.Config{URLs: []string{server.URL}})
 	must(t, err)
-	must(t, source.load(t.Context(), c, RestoreOptions{Patience: time.Minute}))
+	must(t, source.load(t.Context(), c, nil))
 	if loaded.Load() != count {
 		t.Errorf("%d of %d objects were loaded", loaded.Load(), count)
 	}

@@ -36,14 +36,7 @@ type Losses struct {
 type salvage struct {
 	spool  *spool
 	newest *atlas.Atlas
-	best   map[object.ShelfID]*survivor
-}
-
-// survivor is a replica whose contents are in the spool.
-type survivor struct {
-	last    object.Mark
-	summary *backup.Summary
-	pages   []extent
+	best   map[object.ShelfID]*backup.Remnant
 }
 
 // Salvage makes a backup of what some proxies' folders have, for a cluster that has lost most of its roll.
@@ -57,7 +50,7 @@ func Salvage(ctx context.Context, dirs []string, read ReadFolder, dest Store) (*
 		return nil, nil, err
 	}
 	defer spool.close()
-	s := &salvage{spool: spool, best: map[object.ShelfID]*survivor{}}
+	s := &salvage{spool: spool, best: map[object.ShelfID]*backup.Remnant{}}
 	for _, dir := range dirs {
 		a, replicas, err := read(dir)
 		if err == nil {
@@ -89,21 +82,19 @@ func (s *salvage) add(a *atlas.Atlas, replicas []replica.Saved) error {
 		if id == 0 || saved.Snapshot == nil {
 			continue
 		}
-		last := object.Mark{Term: saved.Snapshot.Term, Index: saved.Snapshot.Index}
-		if n := len(saved.Entries); n > 0 {
-			last = object.Mark{Term: saved.Entries[n-1].Term, Index: saved.Entries[n-1].Index}
-		}
-		if best := s.best[id]; best != nil && best.last.Compare(last) >= 0 {
+		if best := s.best[id]; best != nil && !backup.LogOf(saved).Outranks(best.Log) {
 			continue
 		}
-		part, err := backup.Salvaged(saved, a.Past)
+		part, remnant, err := backup.Salvaged(saved, a.Past)
 		if err != nil {
 			return err
 		}
-		s.best[id] = &survivor{last: last, summary: part.Summary()}
-		if s.best[id].pages, err = s.spoolPart(part); err != nil {
+		pages, err := s.spoolPart(part)
+		if err != nil {
 			return err
 		}
+		remnant.Read = s.spool.reader(pages, newMeter(nil, "", 0))
+		s.best[id] = remnant
 	}
 	return nil
 }
@@ -135,13 +126,12 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 			losses.Shelves = append(losses.Shelves, shelf.ID)
 		}
 	}
-	var whole backup.Whole
-	whole.Add(&backup.Summary{Highest: a.Restore.Floor, Used: a.Restore.Used})
-	var readers []backup.Reader
+	var remnants []*backup.Remnant
 	for _, id := range slices.Sorted(maps.Keys(s.best)) {
-		whole.Add(s.best[id].summary)
-		readers = append(readers, s.spool.reader(s.best[id].pages, newMeter(nil, "", 0)))
+		remnants = append(remnants, s.best[id])
 	}
+	whole := backup.NewSalvage(a, remnants)
+	whole.Add(&backup.Summary{Highest: a.Restore.Floor, Used: a.Restore.Used})
 	// Any ID of the old cluster may have run on a lost disk, and left its effects on one that is here.
 	whole.Used.Epoch = atlas.RestoredEpoch(backup.Floor(whole.Highest))
 	regions := slices.Concat(whole.Regions(), a.Restore.Regions)
@@ -150,11 +140,11 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 	}
 	setup := a.Setup()
 	setup.Tokens = nil
-	w := newWriter(ctx, dest, &Manifest{At: time.UnixMilli(int64(a.Past)).UTC(), Shelves: len(readers), RestoreSpec: client.RestoreSpec{
-		ClusterVersion: int(a.Format.Required), HighestVersion: uint64(whole.Highest), UsedIDs: describeDates(whole.Used),
+	w := newWriter(ctx, dest, &Manifest{At: time.UnixMilli(int64(a.Past)).UTC(), Shelves: len(remnants), RestoreSpec: client.RestoreSpec{
+		ClusterVersion: int(max(a.Format.Required, atlas.EpochsSince)), HighestVersion: uint64(whole.Highest), UsedIDs: describeDates(whole.Used),
 		Regions: slices.Compact(slices.Sorted(slices.Values(regions))), Setup: admin.DescribeSetup(setup, false),
 	}})
-	manifest, err := w.finish(whole.MergeSalvaged(readers, w.add, func(key object.Key) {
+	manifest, err := w.finish(whole.Merge(w.add, func(key object.Key) {
 		if losses.NameCount++; losses.NameCount <= maxLostNames {
 			losses.Names = append(losses.Names, key)
 		}

@@ -120,6 +120,7 @@ func (s *Handlers) Part(x *Request) *problem.Problem {
 }
 
 func (s *Handlers) BeginRestore(x *Request) *problem.Problem {
+	x.Bulk = true
 	id, p := x.checkedID()
 	if p != nil {
 		return p
@@ -173,6 +174,7 @@ func checkRestore(id string, spec *client.RestoreSpec, inUse format.Version) (*a
 }
 
 func (s *Handlers) RestoreObjects(x *Request) *problem.Problem {
+	x.Bulk = true
 	body, p := x.Envelope.Body(jsonl.MaxBatch)
 	if p != nil {
 		return p
@@ -196,6 +198,7 @@ func (s *Handlers) RestoreObjects(x *Request) *problem.Problem {
 }
 
 func (s *Handlers) FinishRestore(x *Request) *problem.Problem {
+	x.Bulk = true
 	var described client.Setup
 	if p := s.readJSON(x, jsonl.MaxBatch, &described); p != nil {
 		return p

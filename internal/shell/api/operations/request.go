@@ -32,6 +32,8 @@ type Request struct {
 	Op          *object.Operation // once it is submitted
 	// ReadOnly is set for an operation that can have no effect.
 	ReadOnly bool
+	// Bulk is set for a request whose body may take any time, as long as it keeps coming.
+	Bulk bool
 	// Reply is the core's answer, if Replied is set, and Wait is how long that took.
 	Reply   node.Answer
 	Replied bool

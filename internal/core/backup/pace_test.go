@@ -1,0 +1,40 @@
+package backup_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/flow"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// Bug 1047. The objects are one batch for one shelf, and each fills a window.
+func TestARestoreSendsAShelfNoMoreThanItsWindow(t *testing.T) {
+	s, b := story.Sized(t, 3, 2), &sim.Backup{}
+	value := fmt.Appendf(nil, "%q", strings.Repeat("x", flow.Least))
+	for n := 0; len(b.Objects) < 8; n++ {
+		if key := object.Key(fmt.Sprint(n)); key.Bucket().Number == 0 {
+			b.Objects = append(b.Objects, wire.Restored{Key: key, Value: value})
+		}
+	}
+	sent := map[object.Key]bool{}
+	story.Watch(s, func(m story.Sent[*wire.RestoreRequest]) bool {
+		for _, o := range m.Message.Objects {
+			sent[o.Key] = true
+		}
+		return false
+	})
+	unconfirmed := story.Intercept(s, func(story.Sent[*wire.RestoreResponse]) bool { return true })
+	r := s.StartRestore(b)
+	s.Await("the first piece", func() bool { return len(sent) > 0 })
+	if s.Advance(1500 * time.Millisecond); len(sent) != 1 {
+		t.Errorf("%d objects have left, and none is confirmed", len(sent))
+	}
+	unconfirmed.End()
+	s.Await("the restore", func() bool { return r.Done })
+}

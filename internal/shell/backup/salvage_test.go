@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"encoding/json"
+	"maps"
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+// replicaWith is one whose log ends at some index.
+func replicaWith(id object.ShelfID, index uint64, plannedFrom []atlas.Source, objects ...*object.Object) replica.Saved {
+	state := shelf.New(id)
+	state.Apply(&shelf.Change{Revive: &shelf.Revival{Objects: objects, Report: atlas.RecoveryReport{Sources: plannedFrom}}})
+	return replica.Saved{Group: replica.GroupID(id), Snapshot: &replica.Snapshot{Index: index, Decoded: state}}
+}
+
+func salvageOf(t *testing.T, a *atlas.Atlas, replicas ...replica.Saved) (*Source, map[string]int) {
+	t.Helper()
+	dir := t.TempDir()
+	dest, err := Open(dir)
+	must(t, err)
+	_, _, err = Salvage(t.Context(), []string{"folder"}, func(string) (*atlas.Atlas, []replica.Saved, error) { return a, replicas, nil }, dest)
+	must(t, err)
+	source, err := Verify(t.Context(), dir, nil)
+	must(t, err)
+	values := map[string]int{}
+	must(t, source.eachLine(t.Context(), func(line []byte) error {
+		var o struct {
+			Key   string
+			Value int
+		}
+		err := json.Unmarshal(line, &o)
+		values[o.Key] = o.Value
+		return err
+	}))
+	return source, values
+}
+
+// Bug 1028. Shelf 3 has a plan for shelves 1 and 2, from their logs up to entry 5. Each value is the index that it was read at.
+func TestASalvageUsesAnUnpublishedPlanOnlyForWhatNoDiskHas(t *testing.T) {
+	const leap = 2 << 40
+	copyOf := func(key object.Key, value string, moves object.Moves) *object.Object {
+		return &object.Object{Key: key, Value: []byte(value), Version: 1, Moves: moves}
+	}
+	for name, c := range map[string]struct {
+		first replica.Saved
+		want  map[string]int
+	}{
+		"a better log":                   {replicaWith(1, 9, nil, copyOf("first", "9", 1)), map[string]int{"first": 9, "second": 5}},
+		"a worse log":                    {replicaWith(1, 2, nil, copyOf("first", "2", 1)), map[string]int{"first": 5, "second": 5}},
+		"a better log that lacks a move": {replicaWith(1, 9, nil, copyOf("first", "9", 1), copyOf("second", "0", 3)), map[string]int{"first": 9, "second": 5}},
+	} {
+		a := &atlas.Atlas{Format: format.At(2), Shelves: []atlas.Shelf{
+			{ID: 1, State: atlas.Lost, Stranded: true, Successor: 3}, {ID: 2, State: atlas.Lost, Stranded: true, Successor: 3}, {ID: 3},
+		}}
+		plan := replicaWith(3, 1, []atlas.Source{{Shelf: 1, Index: 5}, {Shelf: 2, Index: 5}}, copyOf("first", "5", leap+1), copyOf("second", "5", leap+4))
+		if _, got := salvageOf(t, a, plan, c.first); !maps.Equal(got, c.want) {
+			t.Errorf("with %s, it has %v", name, got)
+		}
+	}
+}
+
+// Bug 1045.
+func TestASalvageIsOfAVersionThatHasEpochs(t *testing.T) {
+	source, _ := salvageOf(t, &atlas.Atlas{Format: format.At(1)})
+	if source.UsedIDs.Epoch == 0 || source.ClusterVersion != 2 {
+		t.Errorf("it is of version %d, with epoch %d", source.ClusterVersion, source.UsedIDs.Epoch)
+	}
+	a := &atlas.Atlas{Format: format.At(1)}
+	if err := a.Do(atlas.Command{BeginRestore: &atlas.Restore{ID: "r", Used: object.Dates{Epoch: 1 << 32}}}); err == nil || a.Restoring() {
+		t.Errorf("a cluster at version 1 takes an epoch: %v", err)
+	}
+}
