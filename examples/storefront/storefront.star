@@ -99,12 +99,17 @@ def release(objects, args):
 # Orders
 
 def checkout(objects, args, ctx):
-    """Turns a person's holds into an order, and schedules its end in case nobody pays."""
+    """Turns a person's holds into an order, and schedules its end in case nobody pays.
+
+    args["holds"] has the IDs of those that she was shown. One may have expired since, or come from another of her windows.
+    """
     account = _expect(objects, "account")[0]
     orders = account.value["orders"]
     tickets = [held["ticket"] for held in account.value["holds"].values()]
     if not tickets:
         reject("You are holding no seats.")
+    if type(args) == "dict" and "holds" in args and not _are_all_of(args["holds"], account.value["holds"]):
+        reject("Your seats have changed, so nothing is ordered. Please look at them again.")
     if _having(orders, "unpaid"):
         reject("Pay for your last order first, or cancel it.")
     if len(orders) == MAX_ORDERS:
@@ -115,6 +120,9 @@ def checkout(objects, args, ctx):
     account.value["holds"] = {}
     orders.append({"id": ctx.id, "tickets": tickets, "total": total, "status": "unpaid", "until": ctx.now + 1000 * PAY_SECONDS})
     ctx.later(PAY_SECONDS, "storefront.cancel", write = [account.key], args = {"order": ctx.id})
+
+def _are_all_of(ids, holds):
+    return type(ids) == "list" and len(ids) == len(holds) and all([id in ids for id in holds])
 
 def cancel(objects, args, ctx):
     """Ends an unpaid order, because the shopper says so or because its time is up."""

@@ -112,6 +112,19 @@ def test_an_order_tells_how_much_has_been_refunded(t):
         pay(t, payment, "ann", o)
     t.equal([orders(t, "ann")[0][field] for field in ["status", "refunded"]], ["paid", 500 + 2 * 12000])
 
+def test_an_order_has_the_seats_that_she_was_shown_or_none(t):
+    let_in(t, "ann")
+    hold(t, "ann", "A1")
+    t.advance(seconds = 8)
+    hold(t, "ann", "A2")
+    shown = [hold_id(t, "ann", "A2"), hold_id(t, "ann", "A1")]
+    for holds in [shown[:1], [shown[0], 7], "all"]:
+        t.rejects("have changed", "storefront.checkout", write = [account("ann")], args = {"holds": holds}, user = "ann")
+    t.advance(seconds = t.get(FRONT)["hold_seconds"] - 8)
+    t.rejects("have changed", "storefront.checkout", write = [account("ann")], args = {"holds": shown}, user = "ann")
+    t.call("storefront.checkout", write = [account("ann")], args = {"holds": shown[:1]}, user = "ann")
+    t.equal([ticket["seat"] for ticket in orders(t, "ann")[0]["tickets"]], ["A2"])
+
 def test_an_order_is_never_paid(t):
     t.equal(ending(t, 119, []), {"order": "expired", "seat": "free", "delivered": 0, "refunds": 0})
 

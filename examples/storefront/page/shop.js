@@ -5,6 +5,7 @@ import { Progress } from "./progress.js";
 import * as view from "./view.js";
 
 const show = "show/aurora";
+const loginTimeoutMs = 10_000;
 
 const query = new URLSearchParams(location.search);
 const name = query.get("name");
@@ -14,7 +15,8 @@ if (name && region) shop().catch(view.fail);
 else view.askWho(regions);
 
 function askForToken() {
-  return fetch("login", { method: "POST", body: new URLSearchParams({ name }) });
+  const request = { method: "POST", body: new URLSearchParams({ name }), signal: AbortSignal.timeout(loginTimeoutMs) };
+  return fetch("login", request).catch(() => Response.error());
 }
 
 // The client calls this again whenever the token has expired.
@@ -39,9 +41,12 @@ async function inTurn(request) {
 }
 
 async function shop() {
-  const tried = await askForToken();
-  if (tried.status === 400) return view.askWho(regions, await tried.text());
   view.greet(name, region.name);
+  const tried = await askForToken();
+  if (!tried.ok) {
+    const refusal = tried.status === 400 ? await tried.text() : "The login does not answer. Please try again.";
+    return view.askWho(regions, { refusal, name, region: region.name });
+  }
   const fletch = new Client({ urls: region.urls, token: login });
   const [{ sub }, { value: programme }] = await Promise.all([inTurn(() => fletch.caller()), inTurn(() => fletch.get(show))]);
   const account = `${show}/account/${sub}`;
@@ -58,7 +63,7 @@ async function shop() {
   view.open(programme, query.get("paid"), {
     hold: (section, seat) => call("hold", [section], { seat }),
     release: (section, hold) => call("release", [section], { hold }),
-    checkout: () => call("checkout", []),
+    checkout: (holds) => call("checkout", [], { holds }),
     cancel: (order) => call("cancel", [], { order: order.id }),
     bank: (order) => `bank?${new URLSearchParams({ account, order: order.id, amount: order.total, back })}`,
   });

@@ -6,10 +6,13 @@ import { SeatMap } from "./seatmap.js";
 const statuses = { unpaid: "To pay", paid: "Paid", expired: "Expired", cancelled: "Cancelled", refunded: "Paid too late" };
 
 let actions, map, drawnAccount, paidOrder;
+let offline = ""; // what to say, once the page has given up
 
-export function askWho(regions, refusal = "") {
+export function askWho(regions, { refusal = "", name = "", region = "" } = {}) {
+  $("who").hidden = $("link").hidden = true;
   Object.assign($("refusal"), { textContent: refusal, hidden: !refusal });
-  $("regions").append(...regions.map(({ name }) => new Option(name)));
+  $("regions").append(...regions.map((r) => new Option(r.name, r.name, false, r.name === region)));
+  $("welcome").querySelector("input").value = name;
   $("welcome").hidden = false;
   $("welcome").querySelector("input").focus();
 }
@@ -26,7 +29,7 @@ export function open(programme, paid, given) {
   map = new SeatMap($("sections"), programme.sections, choose);
   $("title").textContent = document.title = programme.title;
   $("details").textContent = programme.details;
-  $("checkout").onclick = inBasket(() => attempt(actions.checkout(), "Your order is ready for payment."));
+  $("checkout").onclick = inBasket(() => attempt(() => actions.checkout(Object.keys(drawnAccount.holds)), "Your order is ready for payment."));
   $("shop").hidden = false;
   setInterval(drawCountdowns, 1000);
 }
@@ -47,13 +50,14 @@ export function draw({ account, door, sections, stale }) {
 export function fail(error) {
   setLink("Offline", "expired");
   $("hall").classList.add("stale");
-  notify(`The shop is out of reach (${error.message}). Please reload.`, "lasting");
+  offline = `The shop is out of reach (${error.detail ?? error.message}). Please reload.`;
+  notify(offline, "lasting");
 }
 
 function choose(section, seat) {
   const [id] = Object.entries(drawnAccount?.holds ?? {}).find(([, { ticket }]) => ticket.section === section && ticket.seat === seat) ?? [];
-  if (id) return attempt(actions.release(section, id), `Seat ${seat} is free again.`);
-  return attempt(actions.hold(section, seat), `Seat ${seat} is held for you.`);
+  if (id) return attempt(() => actions.release(section, id), `Seat ${seat} is free again.`);
+  return attempt(() => actions.hold(section, seat), `Seat ${seat} is held for you.`);
 }
 
 // Each button beside the map moves the others, so they all wait for it.
@@ -62,10 +66,12 @@ function inBasket(action) {
 }
 
 // A rejection has the procedure's own words. If the outcome is unknown, the watch will tell.
+// Once that has ended, the page could not show what a call does, so it makes none.
 async function attempt(call, success) {
-  const slow = setTimeout(() => notify("Still working on it…", "lasting"), 1000);
+  if (offline) return notify(offline, "lasting");
+  const slow = setTimeout(() => notify(offline || "Still working on it…", "lasting"), 1000);
   try {
-    await call;
+    await call();
     notify(success);
   } catch ({ outcome, detail, faulty, status, retryAfterMs }) {
     const busy = status === 429 ? `We are very busy. Please try again in ${seconds(retryAfterMs)}, if nothing has changed by then.` : undefined;
@@ -122,7 +128,7 @@ function orderLine(order) {
   if (order.refunded) line.append(h("p", {}, refund(order)));
   if (order.status === "unpaid") {
     const pay = h("a", { className: "primary", href: actions.bank(order) }, "Pay within ", h("time", { until: order.until }));
-    const cancel = h("button", { onclick: inBasket(() => attempt(actions.cancel(order), "Your order is cancelled.")) }, "Cancel");
+    const cancel = h("button", { onclick: inBasket(() => attempt(() => actions.cancel(order), "Your order is cancelled.")) }, "Cancel");
     line.append(h("div", {}, pay, cancel));
   }
   return line;

@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"regexp"
 	"time"
+	"unicode"
 
+	"golang.org/x/text/runes"
 	"golang.org/x/text/secure/precis"
 
 	"github.com/halden-market/fletch/client"
@@ -53,6 +55,7 @@ var plainName = regexp.MustCompile(`^[a-z0-9_.-]{1,40}$`)
 // A "sub" must fit into a key, where a Cyrillic letter takes six bytes. So any name but a plain one gets a
 // digest, as a real login gives each account a short ID. No plain name has its capital letter.
 func subjectOf(name string) (string, error) {
+	name = runes.Remove(runes.In(unicode.Variation_Selector)).String(name) // a keyboard puts one after many an emoji
 	folded, err := precis.Nickname.CompareKey(name)
 	if err != nil || plainName.MatchString(folded) {
 		return folded, err

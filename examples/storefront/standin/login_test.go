@@ -15,6 +15,7 @@ func TestEachPersonHasOneShortSubject(t *testing.T) {
 		{strings.Repeat("ж", 39) + "а"},
 		{strings.Repeat("/", 400)},
 		{"🎫"},
+		{"Zoë ❤\ufe0f", "zoë ❤"},
 	} {
 		want, _ := subjectOf(names[0])
 		for _, name := range names {

@@ -20,7 +20,8 @@ let followed = {}; // the key whose arrows are drawn, and its location or an err
 function render() {
   document.body.classList.toggle("stale", silence !== "");
   if (silence) {
-    showSilence(cluster, silence);
+    showSilence(cluster, followed, silence);
+    if (cluster) map.draw(cluster, {});
   } else if (cluster) {
     showPanels(cluster, followed);
     map.draw(cluster, followed);
@@ -32,6 +33,7 @@ async function refresh() {
   try {
     status = await get("/v1/status?traffic=true");
     cluster = new Cluster(status);
+    if (silence) showContents(followed.key); // they may have been asked for in vain
     silence = "";
   } catch (error) {
     silence = error.message || "no reason is known";

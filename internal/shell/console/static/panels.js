@@ -16,11 +16,12 @@ function showHealth(tone, text) {
 }
 
 // showSilence takes back whatever the last status said of the cluster's health. There may have been none.
-export function showSilence(cluster, reason) {
+export function showSilence(cluster, followed, reason) {
   showHealth("bad", `No answer from ${cluster?.status.proxy ?? "this proxy"}`);
   for (const figure of byId("figures").querySelectorAll("dd")) figure.textContent = "?";
   const links = (cluster?.others() ?? []).map(({ name, url }) => html("a", { href: `${url.replace(/\/$/, "")}/console/` }, name));
   show(byId("trouble"), []);
+  show(byId("found"), followed.key ? [html("p", { class: "bad" }, "Its place is unknown while this proxy does not answer.")] : []);
   show(byId("silence"), [
     html("p", {}, `The cluster's state is unknown (${reason}).`, cluster ? " This page shows how it last was." : ""),
     html("p", {}, links.length > 0 ? "Try the console of" : "", links),

@@ -7,11 +7,15 @@ let signingIn;
 
 // A link may bring a token in its fragment, which no server or log sees. It is
 // taken out of the address at once, so that it is not shared by accident.
-const fragment = new URLSearchParams(location.hash.slice(1));
-if (fragment.has("token")) {
+function takeTokenOfLink() {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  if (!fragment.has("token")) return;
   sessionStorage.setItem(storageKey, fragment.get("token"));
   history.replaceState(null, "", location.pathname);
+  /** @type {HTMLDialogElement} */ (byId("signin")).close();
 }
+takeTokenOfLink();
+addEventListener("hashchange", takeTokenOfLink);
 
 function signIn(refusal) {
   signingIn ??= new Promise((resolve) => {
