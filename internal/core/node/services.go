@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
@@ -26,7 +25,7 @@ func (s *execServices) Throttles() *budget.Throttles { return s.throttles }
 func (s *execServices) Share() int { return *s.memoryLimit }
 
 func (s *execServices) Module(name string, version uint64) *procedure.Module {
-	if module, have := s.modules.find(s.env.View, name); have >= version {
+	if module, have := s.modules.find(s.env, name, s.Share()); have >= version {
 		return module
 	}
 	return nil
@@ -34,24 +33,4 @@ func (s *execServices) Module(name string, version uint64) *procedure.Module {
 
 func (s *execServices) Called(call *object.Call, status object.Status, fault string) {
 	s.calls.count(call, status, fault)
-}
-
-// modules compiles the atlas's procedures as they are needed.
-type modules map[string]compiled
-
-type compiled struct {
-	version uint64
-	module  *procedure.Module // nil if it does not compile
-}
-
-func (m modules) find(view *atlas.View, name string) (module *procedure.Module, version uint64) {
-	deployed := view.Module(name)
-	if deployed == nil {
-		return nil, 0
-	}
-	if m[name].version != deployed.Version {
-		module, _ := procedure.Compile(name, deployed.Source) // the API has refused any that does not compile
-		m[name] = compiled{deployed.Version, module}
-	}
-	return m[name].module, deployed.Version
 }
