@@ -21,7 +21,7 @@ func admit(turns *Turns, perSecond int, now time.Duration) time.Duration {
 func askedBack(turns *Turns, priority object.Priority, backlog int, now time.Duration) (counts [LongestAbsence / time.Second]int) {
 	line := LastTurn{at: now + 1} // it has long been refusing
 	for range backlog {
-		counts[turns.Give(&line, priority, now)/time.Second]++
+		counts[turns.Give(&line, priority, 0, now)/time.Second]++
 	}
 	return counts
 }
@@ -67,7 +67,7 @@ func TestNobodyStaysAwayMuchLongerThanTheRefusalsHaveLasted(t *testing.T) {
 	var turns Turns
 	var line LastTurn
 	for lasted := time.Duration(0); lasted < 10*time.Second; lasted += time.Second / (10 * fewestReturns) {
-		if turn := turns.Give(&line, object.Low, start+lasted); turn <= 0 || turn > lasted+firstAbsence || turn < lasted/2 {
+		if turn := turns.Give(&line, object.Low, 0, start+lasted); turn <= 0 || turn > lasted+firstAbsence || turn < lasted/2 {
 			t.Fatalf("after %v one is asked back in %v", lasted, turn)
 		}
 	}
@@ -80,7 +80,7 @@ func TestSparingTurnsLeaveHalfOfThePaceToOthers(t *testing.T) {
 	var last time.Duration
 	now := admit(&turns, perSecond, start)
 	for range 5 * perSecond {
-		last = turns.GiveSparingly(&line, object.Low, now)
+		last = turns.GiveSparingly(&line, object.Low, 0, now)
 	}
 	if !near(last.Seconds(), 10, 0.05) {
 		t.Errorf("five seconds' worth return in %v", last)
@@ -95,5 +95,33 @@ func TestABuyerIsAskedBackBeforeOthersAndBeforeSheGivesUp(t *testing.T) {
 	buyers := askedBack(&turns, object.High, 100_000, now)
 	if buyers[0] < others[0]*2/5 || slices.Max(buyers[givesUpAfter:]) > 0 {
 		t.Errorf("buyers return in these numbers: %v, and others in these: %v", buyers, others)
+	}
+}
+
+func TestACallerWhoIgnoresHerTurnsSendsNobodyElseFarAway(t *testing.T) {
+	const greedy object.Caller = 7
+	var turns Turns
+	var line LastTurn
+	for i := range 100_000 { // ten seconds
+		now := start + time.Duration(i)*100*time.Microsecond
+		turns.GiveSparingly(&line, object.Normal, greedy, now)
+		if i%101 > 0 {
+			continue
+		}
+		if turn := turns.GiveSparingly(&line, object.Normal, object.Caller(i), now); turn > time.Second {
+			t.Fatalf("after %d refusals of one caller, another is asked back in %v", i, turn)
+		}
+	}
+}
+
+func TestACrowdsFirstTurnsKeepThePace(t *testing.T) {
+	var turns Turns
+	var line LastTurn
+	var last time.Duration
+	for shopper := range object.Caller(10 * fewestReturns) {
+		last = turns.GiveSparingly(&line, object.Normal, shopper, start)
+	}
+	if !near(last.Seconds(), 10, 0.05) {
+		t.Errorf("ten seconds' worth return in %v", last)
 	}
 }

@@ -3,18 +3,23 @@ package api
 import (
 	"crypto/tls"
 	"errors"
+	"hash/maphash"
 	"net"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/rawio"
 	"github.com/halden-market/fletch/internal/shell/source"
 )
 
+var addressSeed = maphash.MakeSeed()
+
 func (s *Server) accept(raw net.Conn) {
 	c := &conn{patience: s.config.Limits.Write}
 	c.Open(rawio.AnsweringConn(raw), source.Of(raw), s.shares)
 	c.Conn = &c.Socket
+	c.caller = object.Caller(maphash.Comparable(addressSeed, c.Address))
 	if !s.conns.Admit(&c.Connection) {
 		_ = raw.Close()
 		return
@@ -31,6 +36,8 @@ func (s *Server) accept(raw net.Conn) {
 
 func (s *Server) handshake(c *conn) error {
 	if s.config.TLS == nil {
+		// No lobby paces these. So the first request goes straight to the door, where a crowd can be seen and refused.
+		c.Socket.Credit, c.regular = admit.FirstRequestCredit, true
 		return nil
 	}
 	_ = c.SetReadDeadline(time.Now().Add(s.config.Limits.Read))

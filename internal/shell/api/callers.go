@@ -14,8 +14,8 @@ import (
 func (s *Server) authenticate(x *exchange) *problem.Problem {
 	// A browser that goes back in its history would answer a read from its cache. And some answers have secrets.
 	x.Response.Header.Set("Cache-Control", "no-store")
-	scheme, secret, _ := bytes.Cut(x.header("Authorization"), []byte(" "))
-	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(secret) == 0 {
+	secret := x.secret()
+	if len(secret) == 0 {
 		return problem.Unauthorized.Because("send a token, as Authorization: Bearer TOKEN")
 	}
 	x.conn.Socket.Deadline = x.Arrived.Add(x.Timeout + admit.Leeway)
@@ -28,6 +28,14 @@ func (s *Server) authenticate(x *exchange) *problem.Problem {
 		x.tellOwnTime(checkedAt)
 	}
 	return s.admitCaller(x)
+}
+
+// secret is a request's token, or empty.
+func (x *exchange) secret() []byte {
+	if scheme, secret, _ := bytes.Cut(x.header("Authorization"), []byte(" ")); bytes.EqualFold(scheme, []byte("Bearer")) {
+		return secret
+	}
+	return nil
 }
 
 // admitCaller counts a request and its connection for their caller, within that caller's limits.
@@ -62,6 +70,7 @@ func (s *Server) claimConnection(x *exchange) *problem.Problem {
 	if s.auth.Revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
 		x.SetConnectionClose()
 	}
+	x.conn.caller = x.Caller()
 	if x.conn.token == "" {
 		x.conn.token = shown.Caller().Group
 		x.conn.Socket.EarnCredit() // a pool's spare connections are first used in a stall, when the throttle is slowest

@@ -22,6 +22,13 @@ func (h *harness) regular(t *testing.T) *wire {
 	return w
 }
 
+// irregular makes a connection whose next request goes to fasthttp's server.
+func (h *harness) irregular(t *testing.T) *wire {
+	w := h.dial(t)
+	h.expect(w.say(head("GET /healthz")).reply(), 200, "")
+	return w
+}
+
 // keepAtDoor has every request wait there for a moment, until a channel is closed.
 func (h *harness) keepAtDoor(until <-chan struct{}) {
 	h.server.door.Fill()
@@ -108,7 +115,8 @@ func TestTheCrewAnswersAsTheServerDoes(t *testing.T) {
 			for crewed := range answers {
 				h := start(t, Config{Limits: Limits{Park: 20 * time.Millisecond}})
 				h.send("PUT /v1/objects/a", "1")
-				w := []func(*testing.T) *wire{h.dial, h.regular, h.regular}[crewed](t)
+				w := []func(*testing.T) *wire{h.irregular, h.regular, h.regular}[crewed](t)
+				h.started.Store(0)
 				answered := make(chan struct{})
 				if crewed == 2 {
 					h.keepAtDoor(answered)

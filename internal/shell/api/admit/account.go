@@ -20,6 +20,9 @@ const (
 	QuestionCost = 50 * time.Microsecond
 	ReportCost   = 2 * time.Millisecond
 
+	// FirstRequestCredit comes with a connection, and takes an ordinary request as far as the door.
+	FirstRequestCredit = 40 * time.Microsecond
+
 	operationCredit = 150 * time.Microsecond
 	// tokenCredit is enough to check a user's token of the usual size, by one of the usual algorithms.
 	tokenCredit = 250 * time.Microsecond
@@ -110,6 +113,13 @@ func (a *Account) work() {
 
 // EarnCredit pays for one ordinary request, whose operation the door and the core pace.
 func (a *Account) EarnCredit() { a.Credit, a.forToken = operationCredit, tokenCredit }
+
+// Forfeit takes back the credit for a token that has turned out to be false, and charges the throttle what was spent of it.
+func (a *Account) Forfeit() {
+	left := max(a.Credit, 0)
+	a.throttle.charge(operationCredit + tokenCredit - left - a.forToken)
+	a.Credit, a.forToken = a.Credit-left, 0
+}
 
 func (a *Account) StartTiming() {
 	a.timed = true

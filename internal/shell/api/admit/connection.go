@@ -89,6 +89,9 @@ func (c *Connection) Answered() {
 	c.state.CompareAndSwap(running, serving)
 }
 
+// HasHungUp reports whether the client has closed its end. Most likely it then waits for no answer.
+func (c *Connection) HasHungUp() bool { return hasHungUp(c.Socket.Conn) }
+
 // lookEvery is how often a long wait looks whether its client has hung up.
 const lookEvery = 250 * time.Millisecond
 
@@ -98,7 +101,7 @@ func (c *Connection) WhileWanted(timeout time.Duration) (context.Context, contex
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	go func() {
 		defer cancel()
-		for wanted := true; wanted; wanted = !hasHungUp(c.Socket.Conn) {
+		for wanted := true; wanted; wanted = !c.HasHungUp() {
 			select {
 			case <-ctx.Done():
 				return

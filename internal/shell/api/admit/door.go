@@ -31,6 +31,8 @@ type Door struct {
 	pressed   bool
 	pressedAt time.Duration
 	closed    bool
+
+	crowdedUntil time.Duration
 }
 
 // Core is what a Door needs of its proxy.
@@ -54,6 +56,13 @@ func (d *Door) Enters(claim admission.Claim) bool {
 	defer d.mu.Unlock()
 	defer d.arm()
 	return d.enters(claim, d.now())
+}
+
+// Crowded reports whether a poll has lately left anybody waiting.
+func (d *Door) Crowded() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.now() < d.crowdedUntil
 }
 
 func (d *Door) enters(claim admission.Claim, now time.Duration) bool {
@@ -159,6 +168,9 @@ func (d *Door) polled(now time.Duration) {
 	}
 	d.armed, d.awaiting, d.pressed = false, false, false
 	d.doorway.Polled(took, now, tell)
+	if d.doorway.KeepsWaiting() {
+		d.crowdedUntil = now + admission.Patience
+	}
 	d.arm()
 }
 

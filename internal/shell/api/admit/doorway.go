@@ -17,15 +17,23 @@ const (
 	deepestCut, fastestGrowth = 0.5, 1.25
 	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
 	refusalsPerPoll = 320
+	// For every refusalsPerStart that are read and refused, one starts. Work then keeps about two thirds of the time.
+	refusalsPerStart = 5
 	// DoorPatience is the longest that one waits at the door. It leaves time for an answer before its client sends a copy.
 	DoorPatience = admission.Patience / 2
 	// pollMemory is about how many polls their length is averaged over.
 	pollMemory = 8
 )
 
+// Unverified stands in a claim for the priority of a request whose token has yet to be checked. That costs as much as
+// an operation, and so must come after the door. But until then anybody may have sent it, so it waits apart from all priorities.
+const Unverified = object.Priority(len(object.Priorities))
+
+const entrances = Unverified + 1
+
 // doorRules says how each priority fares at the door. A checkout waits for about ten polls, at several proxies. Very short
 // polls would make small batches, and so cost more for each operation.
-var doorRules = [len(object.Priorities)]struct {
+var doorRules = [entrances]struct {
 	// most is its largest quota. Together those must make batches as large as a busy
 	// proxy's gap does, or a proxy would get less done as soon as anybody waits.
 	most float64
@@ -37,6 +45,7 @@ var doorRules = [len(object.Priorities)]struct {
 	object.High:   {PerPoll, time.Hour, DoorPatience},
 	object.Normal: {2 * PerPoll, 50 * time.Millisecond, admission.Target},
 	object.Low:    {5 * PerPoll, 30 * time.Millisecond, admission.Target},
+	Unverified:    {2 * PerPoll, 30 * time.Millisecond, admission.Target},
 }
 
 // Verdict is what becomes of a request at the door.
@@ -50,8 +59,9 @@ type Verdict struct {
 // Doorway decides which requests start between two polls, which wait and which are refused. It has no clock and
 // no lock, so that the lab's timed simulator can use it too. The zero value is ready.
 //
-// Each priority has a quota for a poll, which follows how long polls take. It cannot cut to no purpose: with fewer
-// the polls come sooner, and a proxy at which anybody waits is never idle.
+// Each priority has a quota for a poll, which follows how long polls take. With fewer the polls come sooner, and a proxy
+// at which anybody waits is never idle. But reading and refusing a crowd makes polls long too, and no cut shortens those.
+// So the crowd earns starts in proportion to its size, which go to the highest priorities that use them.
 //
 // Low priority gives way to normal only in a rush. Most of it is reads, which cost little more than their refusals. If they
 // alone made up for a stall, they would wait several times as long as it had lasted, be refused, and return at twice the cost.
@@ -60,10 +70,11 @@ type Verdict struct {
 //   - Requests wait in a line only while its quota is used up.
 //   - Refusals are held back only while theirs is.
 type Doorway[T any] struct {
-	entrances [len(object.Priorities)]entrance[T]
+	entrances [entrances]entrance[T]
 	poll      time.Duration // how long one has lately taken
 	turns     admission.Turns
 	freeReads int                   // that writes have earned, and that count against no quota
+	waits     int                   // that have begun since the last poll
 	refusals  int                   // since the last poll
 	untold    []admission.Waiter[T] // refused, but held back; the newest last
 }
@@ -81,12 +92,12 @@ func (e *entrance[T]) quota() float64 { return PerPoll + e.added }
 func (e *entrance[T]) hasRoom() bool { return float64(e.started) < e.quota() }
 
 // adapt moves the quota toward polls of the longest length. Only a backlog shows whether there is time for more than PerPoll.
-func (e *entrance[T]) adapt(took, longest time.Duration, most float64) {
+func (e *entrance[T]) adapt(took, longest time.Duration, least, most float64) {
 	if e.line.Len() == 0 || took == 0 {
 		most = max(e.quota(), PerPoll)
 	}
 	change := min(max(float64(longest)/float64(max(took, 1)), deepestCut), fastestGrowth)
-	e.added = min(max(e.quota()*change, fewestPerPoll), most) - PerPoll
+	e.added = min(max(e.quota()*change, least), most) - PerPoll
 }
 
 func (d *Doorway[T]) inRush(now time.Duration) bool {
@@ -128,6 +139,7 @@ func (d *Doorway[T]) count(claim admission.Claim, now time.Duration) {
 // It keeps half of its timeout for the work.
 func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Duration, tell func(T, Verdict)) {
 	e, rules := &d.entrances[claim.Priority], doorRules[claim.Priority]
+	d.waits++
 	w := admission.Waiter[T]{Claim: claim, Since: now, Deadline: now + timeout/2, Request: request}
 	if gap := time.Duration(float64(d.poll) / e.quota()); e.line.TurnsAway(claim, rules.inRush, gap, now) {
 		d.untold = append(d.untold, w)
@@ -160,12 +172,15 @@ func (d *Doorway[T]) KeepsWaiting() bool {
 // Polled renews the quotas, given for how long this poll has kept anybody waiting.
 func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 	d.poll += (took - d.poll) / pollMemory
+	owed := (d.waits + d.refusals) / (2 * refusalsPerStart) // a refused request counts as both
+	d.waits = 0
 	for i, rules := range doorRules {
 		e, longest := &d.entrances[i], rules.longestPoll
 		if object.Priority(i) == object.Normal && !d.inRush(now) {
 			longest = doorRules[object.Low].longestPoll
 		}
-		e.adapt(took, longest, rules.most)
+		e.adapt(took, longest, float64(max(owed, fewestPerPoll)), rules.most)
+		owed -= e.started
 		e.started = 0
 		for e.line.Len() > 0 && e.hasRoom() {
 			next := e.line.Next()
@@ -195,7 +210,7 @@ func (d *Doorway[T]) refuse(now time.Duration, tell func(T, Verdict)) {
 		default:
 			return
 		}
-		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.GiveSparingly(&d.entrances[w.Priority].lastTurn, w.Priority, now)})
+		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.GiveSparingly(&d.entrances[w.Priority].lastTurn, w.Priority, w.Caller, now)})
 		*w = admission.Waiter[T]{}
 	}
 }

@@ -19,6 +19,13 @@ func (d *Door) Fill() {
 	}
 }
 
+// Crowd makes the door crowded for an hour.
+func (d *Door) Crowd() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.crowdedUntil = d.now() + time.Hour
+}
+
 // Waiting counts the requests in the door's lines.
 func (d *Door) Waiting() (count int) {
 	d.mu.Lock()
