@@ -136,3 +136,15 @@ def test_terms_that_lend_little_reach_the_allotments(t):
     t.advance()
     t.equal([t.get(allotment(region))["free"] for region in REGIONS], [0, 0, 0])
     t.equal([t.get(BLOCK)["free"], t.get(BLOCK)["loans"]], [SEATS, 0])
+
+def test_prices_arrive_after_a_books_revision_has_gone_back(t):
+    earlier = t.get(PRICES)
+    for price in [900, 90]:
+        t.call("shop.reprice", write = [PRICES], args = {"tiers": [price]})
+    t.advance()
+    t.put(PRICES, earlier)  # as a revert or a recovery does
+    t.call("allot.open_event", write = [PRICES], args = {"regions": REGIONS})
+    if t.choice([True, False]):
+        t.call("shop.reprice", write = [PRICES], args = {"tiers": [9500]})
+    t.advance()
+    t.equal([buy(t, region, 1).result["total"] for region in REGIONS], t.get(PRICES)["tiers"] * 3)

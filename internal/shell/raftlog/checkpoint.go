@@ -101,7 +101,7 @@ func (s *Store) deleteGarbage() error {
 	s.pendingWork.garbage = nil
 	s.mu.Unlock()
 	for _, file := range files {
-		if err := s.snapshots.remove(file); err != nil {
+		if err := s.removing.during(func() error { return s.snapshots.remove(file) }); err != nil {
 			return err
 		}
 	}
@@ -114,7 +114,7 @@ func (s *Store) saveCheckpoint() error {
 	if c == nil {
 		return nil
 	}
-	record, err := s.snapshots.save(c.snapshot, func() error {
+	record, err := s.snapshots.save(c.snapshot, &s.checkpointing, func() error {
 		select {
 		case <-s.closing:
 			return errClosing

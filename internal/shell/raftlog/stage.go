@@ -15,7 +15,7 @@ const stagedLife = time.Minute
 // that snapshot then costs no more than any other. Otherwise the writes of all groups
 // would wait behind it, for seconds if it has gigabytes.
 func (s *Store) Stage(snapshot *replica.Snapshot, r io.Reader, read func(io.Reader) error) error {
-	w := &snapshotWriter{files: s.snapshots, progress: func() error { return nil }}
+	w := &snapshotWriter{files: s.snapshots, pulse: new(pulse), progress: func() error { return nil }}
 	err := w.finish(read(io.TeeReader(r, w)))
 	switch id := w.record.file; {
 	case w.err != nil:
