@@ -41,11 +41,12 @@ type world struct {
 	sold    map[string][]shop.Line // by block
 	revenue int64
 	calls   uint64
+	writes  map[object.Key]object.Version
 	user    *object.User // who makes the next calls; nil for the box office
 }
 
 func newWorld(t testing.TB, blocks, seats int) *world {
-	w := &world{t: t, sold: map[string][]shop.Line{}, objects: map[string][]byte{counter: shop.NewCounter(0), prices: shop.NewPrices(0)}}
+	w := &world{t: t, writes: map[object.Key]object.Version{}, sold: map[string][]shop.Line{}, objects: map[string][]byte{counter: shop.NewCounter(0), prices: shop.NewPrices(0)}}
 	for n := range blocks {
 		w.blocks = append(w.blocks, block(n))
 		w.objects[block(n)] = shop.NewBlock(0, n, seats)
@@ -96,7 +97,7 @@ func (w *world) values(op *object.Operation) []object.Value {
 	values := make([]object.Value, len(op.Keys))
 	for i, key := range op.Keys {
 		if value := w.objects[string(key)]; value != nil {
-			values[i] = object.Value{Version: 1, JSON: value}
+			values[i] = object.Value{Version: 1 + w.writes[key], JSON: value}
 		}
 	}
 	return values
@@ -114,6 +115,7 @@ func (w *world) run(ctx object.Context, op *object.Operation) object.Outcome {
 	}
 	for _, put := range effects.Puts {
 		w.objects[string(op.Keys[put.Key])] = put.Value
+		w.writes[op.Keys[put.Key]]++
 	}
 	w.pending = append(w.pending, effects.Outcome.FollowUps...)
 	return effects.Outcome

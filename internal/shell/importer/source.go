@@ -6,6 +6,7 @@ package importer
 
 import (
 	"bufio"
+	"bytes"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/htmlindex"
 
@@ -59,6 +61,9 @@ func (s *Source) Each(do func(Row) error) error {
 	empty := true
 	err = read(bufio.NewReaderSize(text, headBytes), func(row Row) error {
 		empty = false
+		if s.Encoding != "" && bytes.ContainsRune(row.Value, utf8.RuneError) { // the decoders' only sign of bad bytes
+			row.Problem = fmt.Errorf("this is not %s, or has the character U+FFFD: name another --encoding, or none for UTF-8", s.Encoding)
+		}
 		if row.Problem == nil {
 			row.Problem = check(row, lines[row.Key])
 		}

@@ -118,3 +118,15 @@ func TestStrayQuotesMergeNoRows(t *testing.T) {
 		}
 	}
 }
+
+func TestBytesThatTheNamedEncodingLacksMakeABadRow(t *testing.T) {
+	for _, encoding := range []string{"shift_jis", "utf-8"} {
+		s := Source{Path: filepath.Join(t.TempDir(), "names.csv"), Key: "name/{id}", Encoding: encoding}
+		if err := os.WriteFile(s.Path, []byte("id,name\n1,M\xffller\n2,Miller"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := describe(s); !strings.HasPrefix(got, "line 2: this is not "+encoding) || !strings.Contains(got, "Miller") {
+			t.Error(got)
+		}
+	}
+}
