@@ -26,6 +26,15 @@ On real processes `fletch token revoke` at first named nothing. The client retri
 A proxy that is cut off can prove nothing. It could refuse its status too, and the promise would have no exception. But that is the proxy which an operator most needs to ask, and its status has no object and no secret.
 So it waits half a second for a proof, and then answers by the atlas that it has. The API's confirmation of a revocation names the proxies that are silent.
 
+## Why the exceptions stay
+Each has two runs that the proxies concerned cannot tell apart.
+
+| Exception | One run | The other | So ending it would cost |
+|---|---|---|---|
+| A cut-off proxy shows its status | The token is good, and an operator asks what is wrong | The others have revoked it during the cut | every diagnosis of a cut-off proxy, or every confirmation while one proxy is silent |
+| A thawed shelf believes a false date | Nothing is frozen, the date is true, and far messages are slow | Its majority was frozen at that date, and the caller has chosen it | a round trip to the farthest voter for every read |
+| No confirmation while a shelf is stranded | Its voters are dead | They are frozen, and will serve the token when they thaw | a confirmation that is false in the second run |
+
 ## What it costs
 In the simulator, on 5 regions of 3:
 - A revocation is confirmed after 1.1 s, where adding a token takes 1.0 s. Each shelf commits one entry for it, and also whenever an issuer's keys change.

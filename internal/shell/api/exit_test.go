@@ -48,18 +48,19 @@ func TestARepeatedCallShowsNothingOutsideItsTokensPrefixes(t *testing.T) {
 }
 
 func TestATokenThatIsRevokedDuringAQuestionGetsNoAnswer(t *testing.T) {
-	h := start(t, Config{})
 	asks := func(line string) bool {
 		return strings.HasPrefix(line, "GET ") && line != "GET /v1/watch" || strings.HasSuffix(line, "/read")
 	}
-	for i := range h.server.routes {
-		if r := &h.server.routes[i]; asks(r.method + " " + r.pattern) {
-			r.handle = func(x *exchange) *problem.Problem {
-				h.forgetToken("leaked")
-				return x.AnswerWith("SECRET")
+	h := startAfter(t, Config{}, func(h *harness) {
+		for i := range h.server.routes {
+			if r := &h.server.routes[i]; asks(r.method + " " + r.pattern) {
+				r.handle = func(x *exchange) *problem.Problem {
+					h.forgetToken("leaked")
+					return x.AnswerWith("SECRET")
+				}
 			}
 		}
-	}
+	})
 	for _, line := range slices.DeleteFunc(provedRoutes(h), func(line string) bool { return !asks(line) }) {
 		_, leaked := h.mint(client.TokenSpec{Name: "leaked", Scopes: []string{"admin"}})
 		answer, _ := io.ReadAll(h.dial(t).say(line + " HTTP/1.1\r\nHost: x\r\nConnection: close\r\n" + leaked + "\r\n\r\n"))

@@ -45,11 +45,15 @@ func (l *lockedBuffer) String() string {
 	return l.b.String()
 }
 
-func start(t testing.TB, config Config) *harness {
+func start(t testing.TB, config Config) *harness { return startAfter(t, config, func(*harness) {}) }
+
+// startAfter lets a test change the server before it serves.
+func startAfter(t testing.TB, config Config, change func(*harness)) *harness {
 	h := &harness{t: t, fake: newFake(t)}
 	config.Backend, config.Self = h.fake, 1
 	config.Log = slog.New(slog.NewTextHandler(&h.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	h.server = New(config)
+	change(h)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	h.addr = l.Addr().String()
