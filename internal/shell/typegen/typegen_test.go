@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 var compilers = flag.Bool("compilers", false, "check the written types with tsc and mypy")
@@ -99,4 +100,14 @@ func TestOnlyMistakesFailToCompileInPython(t *testing.T) {
 	if printed, err := p.run("python3", "-B", "use.py"); err != nil {
 		t.Errorf("%v\n%s", err, printed)
 	}
+}
+
+func TestMypyFindsMistakesWithoutItsStrictFlags(t *testing.T) {
+	p := newProject(t, "use.py")
+	if knownbug.Fails(t, 1066, "the wrong lines are") {
+		return
+	}
+	p.generate("procedures.py", Python, p.procedures)
+	p.generate("single.py", Python, p.procedures[:1])
+	p.compile("mypy", "use.py")
 }

@@ -1,0 +1,13 @@
+# Bug 1066: a misspelt reason passes mypy
+
+State: open
+
+Found by: a test of an application engineer's work
+
+**How it showed.** `reason("shop.hold", error) == "sould out"` passes, unless mypy has `--strict-equality`. It breaks PROC-N4.
+
+**Cause.** Plain mypy lets any two values be compared.
+
+**Fix.** None. A subclass of `str` whose `__eq__` takes only the declared reasons was tried, and mypy still passed the mistake. A function that takes the reason as an argument would be checked, but that is a new interface, and leaves this one as it is. The manual now names the flag.
+
+**Test.** `TestMypyFindsMistakesWithoutItsStrictFlags` is expected to fail.
