@@ -35,7 +35,7 @@ func appliedIn(a *atlas.Atlas, m *wire.CommandRequest) *atlas.AppliedCommand {
 // checkDate refuses an ID that the atlas may have forgotten, or could not soon forget.
 // Those from the future get half of its memory at most.
 func checkDate(p *plan, date object.Millis) error {
-	if date <= p.next.ForgottenDate {
+	if forgottenDates(p.next).Has(date) {
 		return errors.New("the command's ID is too old to tell whether it has been carried out; check the clock of its sender")
 	}
 	ahead := 0
@@ -63,9 +63,18 @@ func toForget(a *atlas.Atlas) int {
 	return slices.IndexFunc(dates, func(date object.Millis) bool { return date <= limit })
 }
 
+func forgottenDates(a *atlas.Atlas) object.Dates {
+	return object.Dates{Through: a.ForgottenDate, Later: a.ForgottenLater}
+}
+
 func forget(a *atlas.Atlas, i int) {
 	a.Forgotten = max(a.Forgotten, a.Applied[i].Version)
-	a.ForgottenDate = max(a.ForgottenDate, a.Applied[i].Date)
+	if date := a.Applied[i].Date; a.Format.InUse >= 3 {
+		dates := forgottenDates(a).With(object.Span{First: date, Last: date}, a.Past)
+		a.ForgottenDate, a.ForgottenLater = dates.Through, dates.Later
+	} else {
+		a.ForgottenDate = max(a.ForgottenDate, date)
+	}
 	a.Applied = slices.Delete(a.Applied, i, i+1)
 }
 

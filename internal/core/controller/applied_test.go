@@ -61,3 +61,17 @@ func TestTheMemoryOfCommandsShrinksOnceTheirDatesHavePassed(t *testing.T) {
 		t.Error("a date that was forgotten is taken")
 	}
 }
+
+func TestAFullMemoryForgetsWrongDatesAsASpan(t *testing.T) {
+	f := newFixture()
+	f.machine.Atlas.Past, f.machine.Atlas.Format.InUse = noon, 3
+	for i := range object.Millis(maxApplied + 10) {
+		f.orderAt(noon+year+i, noon+year)
+	}
+	if problem := f.orderAt(noon, noon); problem != "" {
+		t.Error(problem)
+	}
+	if f.orderAt(noon+year, noon+year) == "" {
+		t.Error("a date that was forgotten is taken")
+	}
+}

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "3956d74855167c7d"
+const goldenDigest = "5dd704b8bc22fa92"
