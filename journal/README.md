@@ -97,6 +97,7 @@ These were written after the fact.
 | [recovery](recovery.md) | reviving a shelf whose majority is gone, without making second copies |
 | [fencing-a-recovery](fencing-a-recovery.md) | stopping a majority that is only cut off, without depending on the atlas |
 | [rebuilding-recovery](rebuilding-recovery.md) | one fence, fixed inputs, a pure plan, and one commit that publishes it |
+| [what-a-recovery-cannot-know](what-a-recovery-cannot-know.md) | why a cut-off majority's last writes may be lost, and a new ID may be refused |
 | [epochs](epochs.md) | how an operation ID tells on which side of a recovery it was made |
 | [resent writes](bug-350-resent-write-called-refused.md) | when a refusal is true of every copy of a request |
 | [cleaned paths](bug-351-cleaned-path-used-another-key.md) | why keys go in the query, and a request repeats its target |
