@@ -55,7 +55,7 @@ type Status struct {
 
 // Refusals is the reads and writes of one priority that get 429 or 503 for one reason.
 type Refusals struct {
-	// Reason is door, holder, pending, caller, memory, costly, large, follow_ups, unavailable or other.
+	// Reason is door, holder, pending, caller, memory, costly, large, follow_ups, feeds, unavailable or other.
 	Reason   string   `json:"reason"`
 	Priority Priority `json:"priority"`
 	Rate     float32  `json:"rate"` // a second
@@ -78,7 +78,7 @@ type Outage struct {
 
 // Warning is a shortage or a backlog that needs an operator.
 type Warning struct {
-	// Cause is memory, follow_ups_full, follow_ups_late, follow_ups_failed, broken_link or bad_host.
+	// Cause is memory, follow_ups_full, follow_ups_late, follow_ups_failed, broken_link, bad_host, feeds_disk or feeds_copying.
 	Cause string `json:"cause"`
 	// Refusing is set if ordinary writes are refused for it.
 	Refusing bool `json:"refusing"`

@@ -19,7 +19,7 @@ Only a feed's limits end a record. For any other reason, a proxy needs most of t
 |---|---|
 | A field in each proxy's report | It would work only at version 3 |
 | The new keeper says when it has all | It cannot tell records that have expired from those that nobody has offered yet |
-| **Whoever has records withholds its answer to the probe** | Chosen. It needs no new format. The status cannot say that feeds are the reason |
+| **Whoever has records withholds its answer to the probe** | Chosen. It needs no new format. Only the warning that gives the reason waits for version 3 |
 
 ## What is missing
 | Option | |

@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -25,6 +26,12 @@ func (s *feedStory) requireCopies() {
 	s.require(err == nil, "%v", err)
 }
 
+func (s *feedStory) requireTrouble(want traffic.FeedTrouble) {
+	s.t.Helper()
+	told := s.Status("osaka-1").Fullness
+	s.require(slices.ContainsFunc(told, func(f traffic.Fullness) bool { return f.Feeds == want }), "the status has %+v", told)
+}
+
 // moment is a time that is clear of the writes before and after it.
 func (s *feedStory) moment() object.Millis {
 	s.Advance(time.Second)
@@ -34,6 +41,9 @@ func (s *feedStory) moment() object.Millis {
 
 // Each write adds a few bytes to the log, and a large value to the feed.
 func TestNoRecordIsDroppedForAFullBuffer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	for name, then := range map[string]func(*feedStory){
 		"while it runs": func(s *feedStory) {
 			for _, m := range s.machines {
@@ -57,9 +67,14 @@ func TestNoRecordIsDroppedForAFullBuffer(t *testing.T) {
 }
 
 func TestALogOutlastsTheRecordsThatNoDiskCouldTake(t *testing.T) {
+	t.Run("though the keepers have vouched for each other", func(t *testing.T) { breakAllFeeds(t, true) })
+	t.Run("while they do not hear each other", func(t *testing.T) { breakAllFeeds(t, false) })
+}
+
+func breakAllFeeds(t *testing.T, offers bool) {
 	s := newFeedStory(t, time.Hour, roomyFeed)
 	k := s.sleeper(ConsumerOptions{})
-	var mends []func()
+	mends := []func(){s.Watch(func(_, _ *Machine, m wire.Message) bool { return offers || Kind(m) != "wire.WhoLeads" })}
 	for _, m := range s.machines {
 		mends = append(mends, m.BreakFeeds())
 	}
@@ -115,6 +130,7 @@ func TestDisksThatAreAllLowRefuseWritesAndKeepTheRecords(t *testing.T) {
 		s.Machine("osaka-1").Submit(s.Write(map[object.Key]string{s.key: "1"}), Timeout, done)
 	})
 	s.require(answer.Outcome.Status == object.Overloaded && answer.Outcome.Detail == changefeed.Refusal, "a write gets %+v", answer.Outcome)
+	s.requireTrouble(traffic.FeedTrouble{Uncopied: true, NoRoom: true, Refusing: true})
 	s.put("osaka-1", s.keyIn("unfed", true), "1")
 	lack(0)
 	s.write("osaka-1", 1)
@@ -140,6 +156,7 @@ func TestProxiesLeaveOnlyOnceTheirRecordsAreCopied(t *testing.T) {
 	s.Advance(90 * time.Second)
 	stays := func(m *Machine) bool { return s.atlas.Proxy(m.ID()).State == atlas.Leaving }
 	s.require(len(s.where(stays)) == len(leavers), "only %v have stayed", s.where(stays))
+	s.requireTrouble(traffic.FeedTrouble{Uncopied: true})
 	heal()
 	s.requireCopies()
 	s.finish(k, 100)
@@ -184,6 +201,9 @@ func TestWrongClocksEndNoRecord(t *testing.T) {
 }
 
 func TestAStartAtSomeTimeHasAGapJustIfRecordsSinceAreGone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
 	s := newFeedStory(t, time.Minute, roomyFeed)
 	before := s.moment()
 	s.write("osaka-1", 3)
@@ -227,7 +247,7 @@ func TestAStartFromBeforeItsFeedHasAGap(t *testing.T) {
 }
 
 func TestARecoveryIsAGapJustForStartsBeforeIt(t *testing.T) {
-	s := addFeed(newLostShelf(t, 1), 5*time.Minute, roomyFeed)
+	s := addFeed(newLostShelf(t, 1), time.Minute, roomyFeed)
 	before := s.moment()
 	s.write("osaka-1", 3)
 	crashAll(s.voters[:3])
@@ -247,7 +267,7 @@ func TestARecoveryIsAGapJustForStartsBeforeIt(t *testing.T) {
 	})
 	t.Run("from the oldest, once its changes would have expired", func(t *testing.T) {
 		s.t = t
-		s.Advance(5 * time.Minute)
+		s.Advance(65 * time.Second)
 		s.finish(s.Consume(s.feed, ConsumerOptions{Since: changefeed.Oldest}), 0)
 	})
 }

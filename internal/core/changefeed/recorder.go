@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/patch"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
 // Recorder is the core's way to its proxy's store. Without a store it records nothing.
@@ -88,6 +89,16 @@ func (r *Recorder) Copied(a *atlas.Atlas, self object.ProxyID) bool {
 		}
 	})
 	return copied
+}
+
+// Trouble is for the cluster's status.
+func (r *Recorder) Trouble(a *atlas.Atlas, self object.ProxyID) traffic.FeedTrouble {
+	trouble := traffic.FeedTrouble{Uncopied: !r.Copied(a, self)}
+	r.locked(func(s *Store) {
+		trouble.NoRoom = len(a.Feeds) > 0 && (s.disk.short || s.disk.failing)
+		trouble.Refusing = slices.ContainsFunc(s.heads, func(h Head) bool { return s.stuck(a, s.streams[h.Stream]) })
+	})
+	return trouble
 }
 
 func (r *Recorder) locked(do func(*Store)) {

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "5dd704b8bc22fa92"
+const goldenDigest = "ebaf57c6c26e48a2"

@@ -7,6 +7,54 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z FeedTrouble) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Uncopied)
+	o = msgp.AppendBool(o, z.NoRoom)
+	o = msgp.AppendBool(o, z.Refusing)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FeedTrouble) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Uncopied, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Uncopied")
+		return
+	}
+	z.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "NoRoom")
+		return
+	}
+	z.Refusing, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Refusing")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FeedTrouble) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -596,18 +644,156 @@ func (z *since2Fullness) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *since3Fullness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint8(o, z.Load)
+	o = msgp.AppendBool(o, z.Full)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
+	for za0001 := range z.Refusals {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Refusals[za0001].Reason)
+		o = msgp.AppendString(o, z.Refusals[za0001].Priority)
+		o = msgp.AppendFloat32(o, z.Refusals[za0001].Rate)
+	}
+	o = msgp.AppendUint8(o, z.Pressure)
+	o = msgp.AppendBool(o, z.BadHost)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Feeds.Uncopied)
+	o = msgp.AppendBool(o, z.Feeds.NoRoom)
+	o = msgp.AppendBool(o, z.Feeds.Refusing)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since3Fullness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
+	z.Full, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Full")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Refusals")
+		return
+	}
+	if cap(z.Refusals) >= int(zb0002) {
+		z.Refusals = (z.Refusals)[:zb0002]
+	} else {
+		z.Refusals = make([]Refusals, zb0002)
+	}
+	for za0001 := range z.Refusals {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Refusals[za0001].Reason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Reason")
+			return
+		}
+		z.Refusals[za0001].Priority, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Priority")
+			return
+		}
+		z.Refusals[za0001].Rate, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0001, "Rate")
+			return
+		}
+	}
+	z.Pressure, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pressure")
+		return
+	}
+	z.BadHost, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BadHost")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Feeds")
+		return
+	}
+	if zb0004 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		return
+	}
+	z.Feeds.Uncopied, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Feeds", "Uncopied")
+		return
+	}
+	z.Feeds.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Feeds", "NoRoom")
+		return
+	}
+	z.Feeds.Refusing, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Feeds", "Refusing")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since3Fullness) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Refusals {
+		s += 1 + msgp.StringPrefixSize + len(z.Refusals[za0001].Reason) + msgp.StringPrefixSize + len(z.Refusals[za0001].Priority) + msgp.Float32Size
+	}
+	s += msgp.Uint8Size + msgp.BoolSize + 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
 // The shapes of Fullness.
 type (
 	firstFullness  Fullness
 	since2Fullness Fullness
+	since3Fullness Fullness
 )
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *Fullness) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Pressure == (Fullness{}).Pressure && z.BadHost == (Fullness{}).BadHost {
+	if z.Pressure == (Fullness{}).Pressure && z.BadHost == (Fullness{}).BadHost && z.Feeds == (Fullness{}).Feeds {
 		return (*firstFullness)(z).MarshalMsg(b)
 	}
-	return (*since2Fullness)(z).MarshalMsg(b)
+	if z.Feeds == (Fullness{}).Feeds {
+		return (*since2Fullness)(z).MarshalMsg(b)
+	}
+	return (*since3Fullness)(z).MarshalMsg(b)
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler, for any shape.
@@ -616,10 +802,15 @@ func (z *Fullness) UnmarshalMsg(b []byte) ([]byte, error) {
 	if err == nil && fields == 3 {
 		z.Pressure = (Fullness{}).Pressure
 		z.BadHost = (Fullness{}).BadHost
+		z.Feeds = (Fullness{}).Feeds
 		return (*firstFullness)(z).UnmarshalMsg(b)
 	}
-	return (*since2Fullness)(z).UnmarshalMsg(b)
+	if err == nil && fields == 5 {
+		z.Feeds = (Fullness{}).Feeds
+		return (*since2Fullness)(z).UnmarshalMsg(b)
+	}
+	return (*since3Fullness)(z).UnmarshalMsg(b)
 }
 
 // Msgsize returns an upper bound on the encoded size.
-func (z *Fullness) Msgsize() int { return (*since2Fullness)(z).Msgsize() }
+func (z *Fullness) Msgsize() int { return (*since3Fullness)(z).Msgsize() }

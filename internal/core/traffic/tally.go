@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go run -C ../../../tools ./encoders $PWD encoding_gen.go
-//msgp:tuple Tally Waits Sample Percentiles Fullness Refusals
+//msgp:tuple Tally Waits Sample Percentiles Fullness Refusals FeedTrouble
 //msgp:ignore Histogram History
 
 // Outcome is how an operation ended for its client.
@@ -54,7 +54,14 @@ type Fullness struct {
 	// Pressure is the budget.Pressure on its memory.
 	Pressure uint8 `since:"2"`
 	// BadHost is set while it leaves its shelves to others, because its machine's host steals its time.
-	BadHost bool `since:"2"`
+	BadHost bool        `since:"2"`
+	Feeds   FeedTrouble `since:"3"`
+}
+
+// FeedTrouble is what holds up a proxy's change feeds.
+type FeedTrouble struct {
+	// Uncopied is set while others lack its records, NoRoom while its disk is low or fails, and Refusing while writes are refused for that.
+	Uncopied, NoRoom, Refusing bool
 }
 
 // Refusals is how many operations a second a proxy refuses, for one reason and of one priority.

@@ -1309,7 +1309,7 @@ components:
             type: object
             required: [shelf, reason]
             properties:
-              shelf: {type: integer}
+              shelf: {type: integer, description: It is 0 if the read has started at a time from before the feed.}
               reason: {type: string, enum: [dropped, recovered, rewound]}
               operations: {type: integer}
         changes:
@@ -1583,7 +1583,7 @@ components:
             additionalProperties: false
             required: [cause, refusing, problem, advice]
             properties:
-              cause: {type: string, enum: [memory, follow_ups_full, follow_ups_late, follow_ups_failed, broken_link, bad_host]}
+              cause: {type: string, enum: [memory, follow_ups_full, follow_ups_late, follow_ups_failed, broken_link, bad_host, feeds_disk, feeds_copying]}
               refusing: {type: boolean, description: Ordinary writes are refused for it.}
               problem: {type: string}
               advice: {type: string}
@@ -1626,7 +1626,7 @@ components:
             type: object
             required: [reason, priority, rate, proxies, most_at]
             properties:
-              reason: {type: string, enum: [door, holder, pending, caller, memory, costly, large, follow_ups, diverted, unavailable, other]}
+              reason: {type: string, enum: [door, holder, pending, caller, memory, costly, large, follow_ups, feeds, diverted, unavailable, other]}
               priority: {$ref: "#/components/schemas/Priority"}
               rate: {type: number, description: A second.}
               proxies: {type: integer, description: How many proxies' clients get them.}

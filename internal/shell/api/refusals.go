@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -20,7 +21,7 @@ import (
 )
 
 // reasons are all that reasonOf returns. docs/overload.md explains each.
-var reasons = []string{"door", "holder", "pending", "caller", "memory", "costly", "large", "follow_ups", "diverted", "unavailable", "other"}
+var reasons = []string{"door", "holder", "pending", "caller", "memory", "costly", "large", "follow_ups", "feeds", "diverted", "unavailable", "other"}
 
 var reasonByDetail = map[string]string{
 	admit.DoorFull:        "door",
@@ -33,6 +34,7 @@ var reasonByDetail = map[string]string{
 	budget.Throttled:      "large",
 	followup.EndpointFull: "follow_ups",
 	followup.TooMany:      "follow_ups",
+	changefeed.Refusal:    "feeds",
 }
 
 // reasonOf says in a word why an operation got 429 or 503.

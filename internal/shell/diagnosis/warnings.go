@@ -16,7 +16,7 @@ import (
 // Warnings says what is wrong on shelves that serve, worst first. They follow from the
 // cluster's state and not from its answers, so they show even while no client is being refused.
 func Warnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning {
-	warnings := slices.Concat(memoryWarnings(a, cluster), followUpWarnings(cluster), linkWarnings(a, cluster), hostWarnings(a, cluster))
+	warnings := slices.Concat(memoryWarnings(a, cluster), followUpWarnings(cluster), linkWarnings(a, cluster), hostWarnings(a, cluster), feedWarnings(a, cluster))
 	refusing := slices.DeleteFunc(slices.Clone(warnings), func(w client.Warning) bool { return !w.Refusing })
 	return append(refusing, slices.DeleteFunc(warnings, func(w client.Warning) bool { return w.Refusing })...)
 }
@@ -52,6 +52,25 @@ func hostWarnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning
 		Problem: fmt.Sprintf("A host steals too much time from %s. Shelves are handed from there to other voters.", enumerate(names)),
 		Advice:  "If that lasts, move the machine to another host, or give it more cores.",
 	}}
+}
+
+// feedWarnings says why feeds keep the cluster from settling.
+func feedWarnings(a *atlas.Atlas, cluster *atlas.ClusterStatus) []client.Warning {
+	if names := proxiesWhere(a, cluster, func(f traffic.Fullness) bool { return f.Feeds.NoRoom }); len(names) > 0 {
+		return []client.Warning{{
+			Cause: "feeds_disk", Refusing: slices.ContainsFunc(cluster.Fullness, func(f traffic.Fullness) bool { return f.Feeds.Refusing }),
+			Problem: fmt.Sprintf("The disk is nearly full, or fails to write, at %s. Feeds may have fewer copies, and writes to their keys are refused if too few are left.", enumerate(names)),
+			Advice:  "Make room or mend the disk, or lower the feeds' --max-disk.",
+		}}
+	}
+	if names := proxiesWhere(a, cluster, func(f traffic.Fullness) bool { return f.Feeds.Uncopied }); len(names) > 0 {
+		return []client.Warning{{
+			Cause:   "feeds_copying",
+			Problem: fmt.Sprintf("Feeds' changes at %s are not yet known to have all their copies.", enumerate(names)),
+			Advice:  "Wait, and take no disk away meanwhile. If it lasts, check that the replicas of their shelves reach each other directly.",
+		}}
+	}
+	return nil
 }
 
 // proxiesWhere names the proxies whose reports show something, in order.
