@@ -149,7 +149,7 @@ func (c *Client) fetchPage(ctx context.Context, name string, read FeedRead) (cur
 	}
 	body, _ := json.Marshal(read) // only strings and numbers
 	var text []byte
-	err := c.do(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, (*verbatim)(&text))
+	err := c.haulAnswer(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, (*verbatim)(&text))
 	whole = sync.OnceValues(func() (page FeedPage, _ error) {
 		if err != nil {
 			return page, err

@@ -41,9 +41,23 @@ func (c *Client) haul(ctx context.Context, r *request, out any) error {
 	return c.do(ctx, r, out)
 }
 
+// haulAnswer is do, but that an answer which keeps arriving is waited for beyond the client's timeout.
+func (c *Client) haulAnswer(ctx context.Context, r *request, out any) error {
+	r.timeout = c.timeout
+	if deadline, has := ctx.Deadline(); has {
+		r.timeout = max(time.Until(deadline), 0)
+	}
+	return c.haul(WithPatience(ctx, r.timeout), r, out)
+}
+
 // haulAttempt bounds one attempt of a haul, and returns how long its proxy is asked to try once it has the body.
 func (c *Client) haulAttempt(ctx context.Context, proxy int, r *request) (context.Context, *request, time.Duration) {
 	silence := min(max(patienceOf(ctx)/3, leastSilence), maxAttempt+grace)
+	wait := silence - silence/6
+	if r.timeout > 0 {
+		wait = min(attemptTime(ctx), attemptWithin(r.timeout))
+		silence = wait + grace
+	}
 	ctx, moved := whileMoving(ctx, silence)
 	own := *r
 	own.moved = func(bytes int64) {
@@ -61,7 +75,7 @@ func (c *Client) haulAttempt(ctx context.Context, proxy int, r *request) (contex
 			}
 		}()
 	}
-	return ctx, &own, silence - silence/6
+	return ctx, &own, wait
 }
 
 // whileMoving returns a context that ends once moved has been told no higher count of bytes for some time.

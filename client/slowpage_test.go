@@ -1,0 +1,67 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halden-market/fletch/client"
+)
+
+// narrowLink brings a page of a feed at 16 KiB a second, unless it leads to a silent proxy. It stalls after some bytes.
+type narrowLink struct{ stallsAfter int }
+
+func (l narrowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == "silent" {
+		<-r.Context().Done()
+		return nil, context.Cause(r.Context())
+	}
+	page := `{"cursor":"next","changes":[` + strings.Repeat(" ", 1<<20) + `]}`
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(&slowPage{r, strings.NewReader(page), l.stallsAfter})}, nil
+}
+
+type slowPage struct {
+	request *http.Request
+	rest    io.Reader
+	left    int
+}
+
+func (s *slowPage) Read(p []byte) (int, error) {
+	p = p[:min(len(p), 4<<10)]
+	pause := time.Duration(len(p)) * time.Second / (16 << 10)
+	if s.left <= 0 {
+		pause = 24 * time.Hour
+	}
+	select {
+	case <-s.request.Context().Done():
+		return 0, context.Cause(s.request.Context())
+	case <-time.After(pause):
+	}
+	n, err := s.rest.Read(p)
+	s.left -= n
+	return n, err
+}
+
+func TestAPageOfAFeedIsWaitedForWhileItKeepsArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		read := func(stallsAfter int, urls ...string) error {
+			c, err := client.New(client.Config{URLs: urls, Token: "secret", Timeout: 20 * time.Second, Transport: narrowLink{stallsAfter}})
+			if err == nil {
+				_, err = c.ReadFeed(t.Context(), "orders", client.FeedRead{Cursor: "first"})
+			}
+			return err
+		}
+		if err := errors.Join(read(2<<20, "http://narrow"), read(2<<20, "http://silent", "http://narrow")); err != nil {
+			t.Error(err)
+		}
+		began := time.Now()
+		if err := read(64<<10, "http://narrow"); !errors.Is(err, context.DeadlineExceeded) || time.Since(began) > time.Minute {
+			t.Errorf("a page that stalled ended after %v: %v", time.Since(began), err)
+		}
+	})
+}
