@@ -13,7 +13,8 @@ info:
 
     Go by `outcome`, and not by the status. A balancer or a browser may have sent a write twice, and passed on only the second answer. So a write
     that shows signs of either gets `unknown` in place of `refused`, with the same status and code, unless every copy would have been refused.
-    Without an `Idempotency-Key`, it also gets that in place of `rejected`. docs/balancers.md has the signs, and `Fletch-No-Resend`.
+    So does any write with an `Idempotency-Key`, unless its sender rules copies out with `Fletch-No-Resend: HOST`, or sends `Fletch-Target` and checks `sure_for`.
+    Without an `Idempotency-Key`, a write with such signs also gets that in place of `rejected`. docs/balancers.md has the signs, and `Fletch-No-Resend`.
 
     A request gets 400 if its route would ignore a part of it: an unknown, repeated or malformed query parameter, or a body where none is taken.
     Any request may have `Fletch-Target`, with its path and query as they were sent. It gets 400 if a server on the way has changed their meaning.
@@ -21,7 +22,7 @@ info:
 
     An admin's command, which is any request that changes procedures, tokens, issuers, endpoints, membership or the like, takes an
     `Idempotency-Key` too. The same request with the same ID is carried out once, at whichever proxy and however late it arrives.
-    It gets 400 if its ID is older than the last 256 commands. A repeated request for a token gets 410, since a secret is told once.
+    It may get 400 if its ID is older than the last 256 commands. A repeated request for a token gets 410, since a secret is told once.
     Only `/v1/atlas/recover` and `confirm-disk`, which do not go through the atlas's leader, take no ID.
 
     Only the put or delete of one object takes `If-Match` or `If-None-Match`. Any other write that has one gets 400, as does any with `Content-Range`, and a read with `If-Match`.
@@ -33,6 +34,7 @@ info:
     A token may also be a user's JWT, from a registered issuer. It reaches only what is marked "or a user", and there only
     what the deployed modules allow. A user's body has at most 8 KiB, and her operation IDs are hers alone.
     Answers to a user have `Fletch-Time`, the cluster's time in milliseconds since 1970, by which her client should date those IDs.
+    A service gets it with the answer of a read or an operation, from /v1/caller, and with a failure that its ID's date may have caused.
     From cluster version 2, every answer to a valid token has `Fletch-Epoch`, which belongs in the caller's next operation IDs.
     Every path answers a browser's preflight (OPTIONS), for the origins of /v1/cors.
 security:
@@ -1203,7 +1205,7 @@ components:
       description: |
         When this attempt was sent, in milliseconds on the cluster's clock. Take the Fletch-Time of your last 200 answer to a read or an
         operation, and add the time since you sent that request. Leave it out if you have had none for ten minutes, and never send your own clock.
-        Without it the answer waits for proof that its shelf has not been given up, which takes a round trip to a nearby region.
+        Without it, or if it is over 2 s old, the answer waits for proof that its shelf has not been given up. That takes a round trip to the farthest voter of the proxy's own shelf.
       schema: {type: integer, minimum: 1}
     Priority:
       name: Fletch-Priority
