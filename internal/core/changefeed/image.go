@@ -47,12 +47,18 @@ func (k *Keeper) image(id imageID) *image {
 	return k.images[id]
 }
 
+// dropImages lets go of the parts that the core has: those of cuts that have ended, and those for which it had no memory.
 func (k *Keeper) dropImages(a *atlas.Atlas) {
 	k.mu.Lock()
-	defer k.mu.Unlock()
-	maps.DeleteFunc(k.images, func(id imageID, _ *image) bool {
-		return a.Feed(id.Feed) == nil || !slices.ContainsFunc(a.Cuts, func(c atlas.Cut) bool { return c.Number == id.cut })
-	})
+	ids := slices.Collect(maps.Keys(k.images))
+	k.mu.Unlock()
+	for _, id := range ids {
+		if a.Feed(id.Feed) == nil || k.part(id.cut, id.Shelf) == nil { // which waits for the core
+			k.mu.Lock()
+			delete(k.images, id)
+			k.mu.Unlock()
+		}
+	}
 }
 
 func (img *image) survey() Batch {
@@ -95,6 +101,7 @@ func (img *image) read(w *Want, filter *Filter) Batch {
 		c := &img.copies[b.To.Next]
 		*change = Change{Key: append(change.Key[:0], c.key...), Version: c.value.Version, Value: c.value.JSON}
 		if filter.picks(change.Key) && (c.parcel == nil || slices.ContainsFunc(w.Untaken, c.isAmong)) {
+			b.makeRoom(w)
 			b.Records = r.appendTo(b.Records)
 		}
 	}

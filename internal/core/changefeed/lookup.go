@@ -117,6 +117,7 @@ func (s *Store) read(id StreamID, w *Want, filter *Filter) Batch {
 			return false
 		}
 		b.To = Position{b.To.Next + 1, r.Sum}
+		b.makeRoom(w)
 		b.Records = filter.appendPicked(b.Records, r, encoded)
 		scanned += len(encoded)
 		return len(b.Records) < w.Bytes && scanned < maxScanned
@@ -133,6 +134,14 @@ func (s *Store) read(id StreamID, w *Want, filter *Filter) Batch {
 		b.Status = max(b.Status, More)
 	}
 	return b
+}
+
+// makeRoom gives a batch that has become large all its room at once. Grown in steps, it would leave four times its size as garbage.
+func (b *Batch) makeRoom(w *Want) {
+	const large = 256 << 10
+	if most := min(w.Bytes, MaxPageBytes); len(b.Records) > large && cap(b.Records) < most {
+		b.Records = slices.Grow(b.Records, most+large-len(b.Records))
+	}
 }
 
 // beyond says why the record at a position is not here, and where this store could go on.

@@ -25,6 +25,8 @@ type Objects struct {
 	hand int
 	// added counts the objects that have come since the last Pack.
 	added int
+	// changes is nil until the first Contents.
+	changes *changeMeter
 
 	// committed is set in a draft, to the objects of the state that it runs ahead of.
 	committed *Objects
@@ -34,6 +36,7 @@ type Objects struct {
 type unpacked struct {
 	cell
 	laps int32 // how often the hand has passed it since its last use
+	cut  int32 // the latest for which the changeMeter has counted it
 	object.Object
 	was packed // what it was unpacked from, until it changes
 }
@@ -157,6 +160,7 @@ func (t *Objects) edit(key object.Key) *object.Object {
 	if u == nil {
 		return nil
 	}
+	t.changes.note(u)
 	u.was = ""
 	return &u.Object
 }
@@ -180,6 +184,7 @@ func (t *Objects) remove(key object.Key) *object.Object {
 	if u == nil {
 		return nil
 	}
+	t.changes.note(u)
 	t.unlink(u)
 	return &u.Object
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // Clients that come back as soon as they are refused would otherwise keep the oldest from ever being told.
@@ -46,23 +47,43 @@ func TestAFloodHoldsNoRefusalBackPastItsTimeout(t *testing.T) {
 	}
 }
 
-// A proxy has a third of a core. Reading and refusing a crowd then makes every poll too long, whatever the quotas are.
-func TestACrowdThatMustBeRefusedLeavesMostOfTheTimeForWork(t *testing.T) {
+// surge offers a doorway some multiple of its capacity for ten seconds, and returns the part of that time which goes to
+// work. Its proxy has a third of a core. Reading and refusing a crowd then makes every poll too long, whatever the quotas are.
+func (v *visitors) surge(priority object.Priority, times float64) (useful float64) {
 	const reading, answering, work, round = 45 * time.Microsecond, 75 * time.Microsecond, 1050 * time.Microsecond, 10 * time.Millisecond
+	const whole, length = reading + work + answering, 10 * time.Second
+	for took, end := round, v.now+length; v.now < end; v.poll(took) {
+		came := int(times * float64(took) / float64(whole))
+		v.arrive(priority, came)
+		useful += float64(len(v.started)) * float64(whole) / float64(length)
+		took = round + time.Duration(came)*reading + time.Duration(len(v.started))*(work+answering) + time.Duration(len(v.refused))*answering
+	}
+	return useful
+}
+
+func TestACrowdThatMustBeRefusedLeavesMostOfTheTimeForWork(t *testing.T) {
 	for _, priority := range []object.Priority{object.Normal, Unverified} {
-		for _, perSecond := range []float64{1700, 4300} { // twice and five times its capacity
-			v := &visitors{t: t, now: time.Hour}
-			var useful time.Duration
-			for took := round; v.now < time.Hour+10*time.Second; v.poll(took) {
-				came := int(perSecond * took.Seconds())
-				v.arrive(priority, came)
-				useful += time.Duration(len(v.started)) * (reading + work + answering)
-				took = round + time.Duration(came)*reading + time.Duration(len(v.started))*(work+answering) + time.Duration(len(v.refused))*answering
-			}
-			if useful < 5*time.Second {
-				t.Errorf("offered %v a second at entrance %d, it works for %v of ten seconds", perSecond, priority, useful)
+		for _, times := range []float64{2, 5} {
+			if useful := (&visitors{t: t, now: time.Hour}).surge(priority, times); useful < 0.5 {
+				t.Errorf("offered %v times its capacity at entrance %d, it answers %.0f%% of that", times, priority, 100*useful)
 			}
 		}
+	}
+}
+
+func TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly(t *testing.T) {
+	if knownbug.Fails(t, 1012, `refusals are overdue`) {
+		return
+	}
+	v := &visitors{t: t, now: time.Hour}
+	useful, overdue := v.surge(Unverified, 5), 0
+	for _, w := range v.doorway.untold {
+		if v.now-w.Since > time.Second {
+			overdue++
+		}
+	}
+	if useful < 0.7 || overdue > 0 {
+		t.Errorf("it answers %.0f%% of its capacity, and %d refusals are overdue", 100*useful, overdue)
 	}
 }
 
