@@ -99,7 +99,10 @@ func TestAStreamThatWasSlowToBeginIsLiveOnlyUnderANewLease(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10900*time.Millisecond)
 			defer cancel()
 			var kinds []client.EventKind
-			for e := range c.Watch(ctx, "k") {
+			for e, err := range c.Watch(ctx, "k") {
+				if err != nil {
+					t.Fatal(err)
+				}
 				kinds = append(kinds, e.Kind)
 			}
 			if fmt.Sprint(kinds) != want {
