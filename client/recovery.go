@@ -36,6 +36,8 @@ type Recovery struct {
 	// Buckets counts the name buckets that were rebuilt. A name that one of them
 	// created unknown to every survivor is lost, and in no list.
 	Buckets int `json:"rebuilt_buckets"`
+	// BlankBuckets counts those of which no copy was left, or all before cluster version 3. Their names may be lost and in no list, however old.
+	BlankBuckets int `json:"blank_buckets,omitempty"`
 	// Incomplete is set if an earlier plan may have served, and its report is gone. The names that it
 	// touched are in these lists, but one that it lost and that has been written since counts as revived.
 	Incomplete bool `json:"incomplete,omitempty"`
@@ -56,7 +58,7 @@ type LostShelf struct {
 }
 
 // KeyList counts keys. It names at most 20,000 of them, and none after an hour;
-// the log of the successor's holder has them all.
+// the logs of the successor's voters have them all.
 type KeyList struct {
 	Count int      `json:"count"`
 	Keys  []string `json:"keys"`

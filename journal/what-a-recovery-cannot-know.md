@@ -27,4 +27,4 @@ So the permit stays as it is.
 
 The requests are the same bytes, and the disks that are left are the same. To run it would run it twice in the first. That holds for a bare UUID and for an earlier epoch alike,
 on every recovered key, and on every new key of a rebuilt bucket, since the lost shelf may have created it. [Bug 69](bug-69-retry-after-a-recovery.md) has two attempts that failed.
-It does not hold for the other keys of a restored cluster.
+It does not hold for the other keys of a restored cluster, which is [bug 1151](bug-1151-a-restored-cluster-refuses-bare-ids.md).

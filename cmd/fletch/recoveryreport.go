@@ -178,6 +178,9 @@ What could not be proved:
 			fmt.Fprintf(w, "- Shelf %d had taken over from shelves %v, or may have. If its survivor missed that, their objects are lost and in no list, HOWEVER OLD.\n", s.ID, s.InheritedFrom)
 		}
 	}
+	if r.BlankBuckets > 0 {
+		fmt.Fprintf(w, "- No copy is known of %d of those buckets. Their names may be lost and in no list, HOWEVER OLD: check all keys against a backup.\n", r.BlankBuckets)
+	}
 	if r.Incomplete {
 		fmt.Fprintln(w, "- This report may be INCOMPLETE, since an earlier plan may have been published, and its shelf was recovered in its turn. "+
 			"The names that it touched are listed, but one that it lost and that has been written since counts as revived.")
@@ -192,6 +195,6 @@ func describeKeyList(w io.Writer, fate string, list client.KeyList) {
 		fmt.Fprintf(w, "%s\t%s\n", fate, key)
 	}
 	if more := list.Count - len(list.Keys); more > 0 {
-		fmt.Fprintf(w, "%s\t(%d more, in the log of the successor's holder)\n", fate, more)
+		fmt.Fprintf(w, "%s\t(%d more, in the logs of the successor's voters)\n", fate, more)
 	}
 }

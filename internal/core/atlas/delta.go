@@ -101,10 +101,21 @@ func (a *Atlas) Apply(d *Delta) *Atlas {
 	return &next
 }
 
-// Abridged returns a stamped atlas without the lists that it shares with the one that it was edited from.
+// reportsAbridgedSince is the cluster version from which every proxy's Complete puts reports back.
+const reportsAbridgedSince = 3
+
+// Abridged returns a stamped atlas without the lists and the recoveries' reports that it shares with the one that it was edited from.
 func (a *Atlas) Abridged() *Atlas {
 	short := *a
 	short.Complete(&Atlas{})
+	if a.Version > FirstReplicated && a.Format.InUse >= reportsAbridgedSince {
+		short.Shelves = slices.Clone(a.Shelves)
+		for i := range short.Shelves {
+			if s := &short.Shelves[i]; s.Changed < a.Version {
+				s.Recovery = nil
+			}
+		}
+	}
 	return &short
 }
 
@@ -112,6 +123,11 @@ func (a *Atlas) Abridged() *Atlas {
 func (a *Atlas) Complete(previous *Atlas) {
 	if a.Version > FirstReplicated {
 		a.takeUnchanged(previous, a.Version-1)
+		for i := range min(len(a.Shelves), len(previous.Shelves)) {
+			if s := &a.Shelves[i]; s.Changed < a.Version {
+				s.Recovery = previous.Shelves[i].Recovery
+			}
+		}
 	}
 }
 

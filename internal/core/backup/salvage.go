@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -39,6 +40,12 @@ func Salvaged(saved *replica.Saved, past object.Millis) (*Part, *Remnant, error)
 	if remnant.unserved {
 		remnant.plannedFrom = state.Recovery.Sources
 	}
+	if !remnant.unserved || state.Recovery.Complete() { // half a plan has its buckets, and not yet their names
+		remnant.highWater = map[BucketCopy]object.Moves{}
+		for id, b := range state.Buckets {
+			remnant.highWater[BucketCopy{id, rankOf(b.Moves, true)}] = b.HighWater.Moves
+		}
+	}
 	return part, remnant, nil
 }
 
@@ -59,15 +66,17 @@ type Remnant struct {
 	// unserved is set for a successor that has logged nothing but its plan. plannedFrom is empty until that is whole.
 	unserved    bool
 	plannedFrom []atlas.Source
+	highWater   map[BucketCopy]object.Moves
 }
 
-// role is what a part's copies are to a recovery that was under way.
+// role is what a part's copies are worth to a salvage.
 type role uint8
 
 const (
 	bystander role = iota
 	planned        // it is a plan that has not been published
 	source         // it is a lost shelf's log, and no plan has seen a better one
+	ended          // its shelf has retired or been recovered, but the folders may lack what came after
 )
 
 // Salvage merges remnants.
@@ -75,9 +84,12 @@ const (
 // A plan's counts have leapt, so its copies would outrank all others. But nobody has seen one that was never published.
 // It is left out if the remnants have as good logs as it was made from. Otherwise it has the only copy
 // of some log, and counts for the names of which no such log has as late a copy.
+//
+// A shelf that has ended may be long out of date. Its copy counts unless the name's bucket shows that it was deleted later.
 type Salvage struct {
 	Whole
-	sources []*cursor
+	highWater map[BucketCopy]object.Moves
+	sources   []*cursor
 }
 
 // NewSalvage takes the newest atlas, and the remnants of the shelves that may have anything by it.
@@ -88,13 +100,16 @@ func NewSalvage(a *atlas.Atlas, remnants []*Remnant) *Salvage {
 		logs.Sources = append(logs.Sources, r.Log)
 		seen = append(seen, r.plannedFrom...)
 	}
-	s := &Salvage{}
+	s := &Salvage{highWater: map[BucketCopy]object.Moves{}}
 	for _, r := range remnants {
 		part, summary, listed := &cursor{read: r.Read}, *r.Summary, a.Shelf(r.Log.Shelf)
 		outranks := func(other atlas.Source) bool { return other.Shelf == r.Log.Shelf && other.Outranks(r.Log) }
-		switch unpublished := r.unserved && (listed == nil || listed.State == atlas.Creating || listed.LostItsReport()); {
-		case unpublished && logs.Supersede(r.plannedFrom):
+		over := listed != nil && listed.Ended() && !listed.Recovering()
+		switch unpublished := r.unserved && (listed == nil || listed.State == atlas.Creating || !listed.Recovery.Complete()); {
+		case unpublished && (over || logs.Supersede(r.plannedFrom)):
 			continue
+		case over:
+			part.role = ended
 		case unpublished:
 			part.role = planned
 			summary.Buckets = nil
@@ -102,6 +117,7 @@ func NewSalvage(a *atlas.Atlas, remnants []*Remnant) *Salvage {
 			part.role = source
 		}
 		s.Add(&summary)
+		maps.Copy(s.highWater, r.highWater)
 		s.sources = append(s.sources, part)
 	}
 	return s
@@ -116,6 +132,9 @@ func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err er
 	for err == nil && len(cursors) > 0 {
 		var found copies
 		found, err = s.next(&cursors)
+		if s.reclaimed(found.newest[ended], &found) {
+			found.newest[ended] = nil
+		}
 		switch best := found.salvaged(); {
 		case err != nil:
 		case best == nil && found.inUse:
@@ -128,13 +147,29 @@ func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err er
 	return err
 }
 
+// reclaimed reports whether a copy's name was given up later. A name starts above its bucket's
+// high water, so a bucket whose high water has reached the copy's count is not from before its creation.
+func (s *Salvage) reclaimed(e *Entry, found *copies) bool {
+	bucket := found.key.Bucket()
+	return e != nil && !found.inUse && s.highWater[BucketCopy{bucket, s.buckets[bucket]}] >= object.Moves(e.Rank>>1)
+}
+
+// BlankBuckets counts the cluster's buckets of which no remnant has a copy. Nothing tells which names those had.
+func (s *Salvage) BlankBuckets(a *atlas.Atlas) (blank int) {
+	left := s.bucketCounts()
+	for region := range a.BucketCreators {
+		blank += object.BucketCount(region) - left[region]
+	}
+	return blank
+}
+
 // salvaged is the copy to keep, or nil.
 func (c *copies) salvaged() *Entry {
 	plan, log := c.newest[planned], c.newest[source]
 	if plan != nil && log != nil && log.Rank.unleapt() >= plan.Rank.unleapt() {
 		plan = nil
 	}
-	return newer(newer(plan, log), c.newest[bystander])
+	return newer(newer(plan, log), newer(c.newest[bystander], c.newest[ended]))
 }
 
 func (r Rank) unleapt() Rank { return rankOf(object.Moves(r>>1).Unleapt(), r&1 == 1) }

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "ebaf57c6c26e48a2"
+const goldenDigest = "b7c4f4f379a2593e"

@@ -375,3 +375,12 @@ func TestAPlanThatKeepsAnotherTellsADeletedKeyFromALostOne(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1125.
+func TestAPlanCountsTheBucketsOfWhichACopyIsLeft(t *testing.T) {
+	f := newFixed()
+	f.addSurvivor(holding(1, shelf.Revival{Buckets: bucket(0, nil)}))
+	if r := f.loadAtOnce().Recovery; r.Buckets != object.BucketCount(region) || r.Copied != 1 {
+		t.Errorf("the report is %+v", r)
+	}
+}

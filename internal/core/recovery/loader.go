@@ -4,6 +4,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -110,14 +111,20 @@ func (l *Loader) load(part *shelf.Revival) {
 	if part == nil {
 		return
 	}
+	if l.env.View.Format.InUse < atlas.CopiedSince {
+		part.Report.Copied = 0
+	}
 	l.leader.Do(shelf.Change{Revive: part})
 	l.leader.BulkSent(l.leader.ID(), part.Msgsize())
-	l.leader.OnCommit(custody.Urgent, func() {
-		// The log gets all the keys, because the atlas lists only so many, and not for ever.
-		if r := &part.Report; len(part.Objects)+r.Revived.Count+r.Buckets > 0 {
-			l.env.Log.Warn("recovered", "successor", l.leader.ID(), "revived", r.Revived.Keys, "absent", r.Absent.Keys, "lost", r.Lost.Keys, "buckets", r.Buckets)
-		}
-	})
+	l.leader.OnCommit(custody.Urgent, func() {})
+}
+
+// LogPart logs the keys of a part that has committed, because the atlas lists only so many, and not for ever.
+// Every replica calls it, since the leader may fail just then. A part that is replayed after the recovery has been logged before.
+func LogPart(e *env.Env, successor object.ShelfID, part *shelf.Revival) {
+	if r := &part.Report; r.Revived.Count+r.Absent.Count+r.Lost.Count+r.Buckets > 0 && e.View.IsRecovering(successor) {
+		e.Log.Warn("recovered", "successor", successor, "revived", r.Revived.Keys, "absent", r.Absent.Keys, "lost", r.Lost.Keys, "buckets", r.Buckets)
+	}
 }
 
 // Report adds to the shelf's report how far the plan has got.

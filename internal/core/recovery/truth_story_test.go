@@ -2,23 +2,26 @@ package recovery_test
 
 import (
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 // beforeLoss is a loss whose voters are all still running.
-func beforeLoss(t *testing.T, replaceAfter time.Duration) *loss {
+func beforeLoss(t *testing.T, replaceAfter time.Duration, logs ...io.Writer) *loss {
 	t.Parallel()
 	settings := atlas.DefaultSettings()
 	settings.Placement, settings.ReplaceAfter = atlas.Pull, replaceAfter
-	c, err := sim.Start(sim.Options{Seed: 2, Regions: 6, Proxies: 5, Settings: settings, Encode: true})
+	c, err := sim.Start(sim.Options{Seed: 2, Regions: 6, Proxies: 5, Settings: settings, Encode: true, Trace: io.MultiWriter(logs...)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -112,5 +115,68 @@ func TestAKeyWhoseBucketIsLostIsRefusedSoon(t *testing.T) {
 		if write := l.Now() - began - read; max(read, write) > 1500*time.Millisecond {
 			t.Errorf("%s refuses a read after %v, and a write after %v", at, read, write)
 		}
+	}
+}
+
+// Bug 1122.
+func TestEveryVoterOfASuccessorLogsTheRecoveredKeys(t *testing.T) {
+	var logs strings.Builder
+	l := beforeLoss(t, 9*time.Second, &logs)
+	l.keys = []object.Key{"seat"}
+	l.MustPut("osaka-1", "seat", "1")
+	l.Advance(time.Second)
+	l.killMajority()
+	l.giveUp(false)
+	l.mustEndWith("1")
+	if got := strings.Count(logs.String(), "revived=[seat]"); got != len(l.voters) {
+		t.Errorf("%d proxies have logged it", got)
+	}
+}
+
+func TestARecoveryPutsNoMoreOnAProxyThanItHasRoomFor(t *testing.T) {
+	if knownbug.Fails(t, 1121, `one successor gets`) {
+		return
+	}
+	const objects, bytes, room = 20, 100_000, 3_000_000
+	l := beforeLoss(t, 9*time.Second)
+	second := l.Shelf("frankfurt-3")
+	for n := range objects {
+		for _, at := range []string{"osaka-1", "frankfurt-3"} {
+			l.MustPut(at, object.Key(fmt.Sprint(at, "/", n)), fmt.Sprintf("%q", strings.Repeat("x", bytes)))
+		}
+	}
+	l.killMajority()
+	l.voters = l.votersOf(second)
+	l.killMajority()
+	for _, m := range l.Machines() {
+		m.SetMemory(room)
+	}
+	l.giveUp(true)
+	l.awaitPlan()
+	if got := l.successor().Recovery.Revived.Count * bytes; got > room {
+		t.Errorf("one successor gets %d bytes, and a proxy has room for %d", got, room)
+	}
+}
+
+func TestABareIDRunsOnAnUntouchedKeyAfterARecoveryAndARestore(t *testing.T) {
+	if knownbug.Fails(t, 1151, `a new ID without an epoch gets`) {
+		return
+	}
+	l := beforeLoss(t, 9*time.Second)
+	key := l.Create(far)
+	l.killMajority()
+	l.giveUp(false)
+	l.mustEndWith("")
+	l.MustSettle()
+	backup := l.StartBackup(atlas.CutNotice)
+	l.Await("the backup", func() bool { return backup.Done })
+	s := story.Sized(t, 3, 2)
+	s.Advance(l.Now() + time.Minute)
+	restore := s.StartRestore(backup)
+	s.Await("the restore", func() bool { return restore.Done })
+	write := s.WriteOp(key, "1")
+	write.Epoch = 0
+	if got := s.Do("osaka-1", write).Outcome; got.Status != object.Succeeded {
+		t.Errorf("a new ID without an epoch gets %s", story.Describe(got))
 	}
 }

@@ -36,7 +36,13 @@ func (s *State) revive(r *Revival) {
 		s.Buckets[a.Key.Bucket()].Directory.set(a.Key, a.Place)
 	}
 	s.Recovery = s.Recovery.Join(&r.Report)
+	if s.onRevive != nil {
+		s.onRevive(r)
+	}
 }
+
+// OnRevive has the state call a function with each part of a recovery's plan. Its drafts do not.
+func (s *State) OnRevive(call func(*Revival)) { s.onRevive = call }
 
 // DistrustReclaims is for a draft with entries that a later leader may have overwritten, so that their reclaims prove nothing.
 // It lowers each bucket's high water to the move count up to which a name that the bucket does not list has surely been

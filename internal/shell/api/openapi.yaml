@@ -1470,6 +1470,7 @@ components:
         absent: {$ref: "#/components/schemas/KeyList"}
         lost: {$ref: "#/components/schemas/KeyList"}
         rebuilt_buckets: {type: integer}
+        blank_buckets: {type: integer, description: "Those of which no copy was left, or all before cluster version 3. Their keys may be lost and in no list, however old."}
         incomplete: {type: boolean, description: "An earlier plan may have served, and its report is gone. Its keys are listed, but one that it lost and that was written since counts as revived."}
         receipt_horizon: {type: string, format: date-time, description: No operation ID dated up to this runs on a recovered name.}
     KeyList:

@@ -106,3 +106,18 @@ func TestARecoveryThatAnUpgradeHasInterruptedSaysHowToEndIt(t *testing.T) {
 	h.expect(h.send("GET /v1/shelves/1/recovery", ""), 400, "raise-version")
 	h.expect(h.send("GET /v1/shelves/2/recovery", ""), 200, `"done":true`)
 }
+
+// Bug 1125. The lost shelf was nobody's heir.
+func TestAReportWarnsOfBucketsThatNoSurvivorHad(t *testing.T) {
+	h := start(t, Config{})
+	next := h.Atlas().Edit()
+	next.Shelves = []atlas.Shelf{
+		{ID: 1, Home: 2, State: atlas.Retired, Successor: 4, Heirs: []object.ShelfID{4}},
+		{ID: 2, Home: 1, State: atlas.Lost, Successor: 3},
+		{ID: 3, Home: 1, State: atlas.Open, Recovery: &atlas.RecoveryReport{Buckets: 9, Copied: 7}},
+		{ID: 4, Home: 2, State: atlas.Open},
+	}
+	h.atlas.Store(next)
+	report := h.expect(h.send("GET /v1/shelves/2/recovery", ""), 200, `"blank_buckets":2`)
+	h.expect(report, 200, `"inherited_from":[1]`)
+}

@@ -30,6 +30,8 @@ type Losses struct {
 	// Names were in use, and have no copy. Those whose bucket is lost too are in no list.
 	Names     []object.Key `json:"names"`
 	NameCount int          `json:"name_count"`
+	// BlankBuckets counts the buckets of which no copy is left.
+	BlankBuckets int `json:"blank_buckets"`
 }
 
 // salvage is the best replicas of the folders that have been read so far. Only one folder is in memory at a time.
@@ -119,10 +121,8 @@ func (s *salvage) spoolPart(part *backup.Part) (pages []extent, err error) {
 func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, error) {
 	a, losses := s.newest, &Losses{Shelves: []object.ShelfID{}, Names: []object.Key{}}
 	for i := range a.Shelves {
-		switch shelf := &a.Shelves[i]; {
-		case shelf.Ended() && !shelf.Recovering():
-			delete(s.best, shelf.ID) // its objects have lived on elsewhere
-		case s.best[shelf.ID] == nil && shelf.State != atlas.Creating:
+		shelf := &a.Shelves[i]
+		if inUse := shelf.State != atlas.Creating && !shelf.Ended() || shelf.Recovering(); inUse && s.best[shelf.ID] == nil {
 			losses.Shelves = append(losses.Shelves, shelf.ID)
 		}
 	}
@@ -131,6 +131,7 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 		remnants = append(remnants, s.best[id])
 	}
 	whole := backup.NewSalvage(a, remnants)
+	losses.BlankBuckets = whole.BlankBuckets(a)
 	whole.Add(&backup.Summary{Highest: a.Restore.Floor, Used: a.Restore.Used})
 	// Any ID of the old cluster may have run on a lost disk, and left its effects on one that is here.
 	whole.Used.Epoch = atlas.RestoredEpoch(backup.Floor(whole.Highest))

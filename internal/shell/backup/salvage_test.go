@@ -16,6 +16,9 @@ import (
 func replicaWith(id object.ShelfID, index uint64, plannedFrom []atlas.Source, objects ...*object.Object) replica.Saved {
 	state := shelf.New(id)
 	state.Apply(&shelf.Change{Revive: &shelf.Revival{Objects: objects, Report: atlas.RecoveryReport{Sources: plannedFrom}}})
+	if plannedFrom == nil {
+		state.Recovery = nil
+	}
 	return replica.Saved{Group: replica.GroupID(id), Snapshot: &replica.Snapshot{Index: index, Decoded: state}}
 }
 
@@ -74,5 +77,33 @@ func TestASalvageIsOfAVersionThatHasEpochs(t *testing.T) {
 	a := &atlas.Atlas{Format: format.At(1)}
 	if err := a.Do(atlas.Command{BeginRestore: &atlas.Restore{ID: "r", Used: object.Dates{Epoch: 1 << 32}}}); err == nil || a.Restoring() {
 		t.Errorf("a cluster at version 1 takes an epoch: %v", err)
+	}
+}
+
+// Bug 1120. Shelf 1 had the key after five moves, and has retired to shelf 2. Shelf 3 is a plan that was discarded.
+func TestASalvageKeepsARetiredShelfsObjectUnlessSomethingLaterIsKnown(t *testing.T) {
+	const key = object.Key("k")
+	valued := func(value string, moves object.Moves) *object.Object {
+		return &object.Object{Key: key, Value: []byte(value), Version: 1, Moves: moves}
+	}
+	reclaimedTo := func(moves object.Moves) replica.Saved {
+		saved := replicaWith(2, 1, nil)
+		saved.Snapshot.Decoded.(*shelf.State).Buckets[key.Bucket()] = &shelf.Bucket{HighWater: shelf.HighWater{Moves: moves}}
+		return saved
+	}
+	for name, c := range map[string]struct {
+		heir replica.Saved
+		want int
+	}{
+		"is from before":        {replicaWith(2, 1, nil), 1},
+		"has written it":        {replicaWith(2, 1, nil, valued("2", 6)), 2},
+		"has deleted it":        {reclaimedTo(6), 0},
+		"is older than the key": {reclaimedTo(0), 1},
+	} {
+		a := &atlas.Atlas{Format: format.At(2), Shelves: []atlas.Shelf{{ID: 1, State: atlas.Retired, Successor: 2}, {ID: 2, State: atlas.Open}, {ID: 3, State: atlas.Retired}}}
+		discarded := replicaWith(3, 1, []atlas.Source{{Shelf: 9, Index: 1}}, valued("3", 1<<40+9))
+		if _, got := salvageOf(t, a, replicaWith(1, 1, nil, valued("1", 5)), c.heir, discarded); got["k"] != c.want {
+			t.Errorf("if the heir's replica %s, the salvage has %v", name, got)
+		}
 	}
 }

@@ -103,7 +103,8 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 	}
 	r := client.Recovery{
 		Successor: uint32(lost.Successor), Done: !lost.Recovering(), AwaitedShelves: []uint32{}, AwaitedProxies: n.proxies(waitingOn.Proxies),
-		Revived: describeKeys(found.Revived), Absent: describeKeys(found.Absent), Lost: describeKeys(found.Lost), Buckets: found.Buckets,
+		Revived: describeKeys(found.Revived), Absent: describeKeys(found.Absent), Lost: describeKeys(found.Lost),
+		Buckets: found.Buckets, BlankBuckets: found.Buckets - found.Copied,
 	}
 	for _, id := range waitingOn.Shelves {
 		r.AwaitedShelves = append(r.AwaitedShelves, uint32(id))
