@@ -163,7 +163,13 @@ func (p *process) checkpointLater(c replica.Checkpoint) {
 	p.after(p.cluster.rng.between(0, syncDelay), func() {
 		if i := slices.Index(p.checkpoints, c); i >= 0 {
 			p.checkpoints = slices.Delete(p.checkpoints, i, i+1)
-			p.life.disk.checkpoint(c)
+			// A scrub may ask for a checkpoint of a snapshot that has just come. The real store never lets it overtake that.
+			supersedes := func(w replica.Write) bool {
+				return w.Group == c.Group && w.Snapshot != nil && w.Snapshot.Index == c.Snapshot.Index
+			}
+			if !slices.ContainsFunc(p.unsynced, supersedes) {
+				p.life.disk.checkpoint(c)
+			}
 		}
 	})
 }
