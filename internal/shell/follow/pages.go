@@ -69,8 +69,11 @@ func (g *goal) find(ctx context.Context, c *client.Client, feed, cursor string) 
 		return
 	}
 	start := client.FeedStart{From: client.FromNow, Prefix: own.Filter.Prefix, Key: own.Filter.Key, Shares: sampleShares}
-	for page := range c.FollowFeed(ctx, feed, client.FeedRead{FeedStart: start, FromLeaders: true, WaitMs: commitNews.Milliseconds() / 4}) {
-		if end, err := changefeed.DecodeCursor(page.Cursor); err == nil && page.CaughtUp {
+	for page, err := range c.FollowFeed(ctx, feed, client.FeedRead{FeedStart: start, FromLeaders: true, WaitMs: commitNews.Milliseconds() / 4}) {
+		if err != nil || !page.CaughtUp { // a gap is followed by more pages, and any other error by none
+			continue
+		}
+		if end, err := changefeed.DecodeCursor(page.Cursor); err == nil {
 			g.cursor.Store(end)
 			return
 		}
