@@ -96,7 +96,7 @@ const earlierVersions = uint64(format.Newest - format.Oldest)
 func newUpgrade(n *nemesis) *upgrade {
 	u := &upgrade{
 		nemesis: n, draws: newRng(n.plan.Seed, upgradeStream),
-		old: format.Range{Oldest: format.Oldest, Newest: format.Oldest + format.Version(uint64(n.plan.Seed)%earlierVersions)},
+		old: format.Range{Oldest: format.Oldest, Newest: format.Oldest + format.Version(n.plan.Seed%earlierVersions)},
 		new: format.Range{Oldest: format.Oldest, Newest: max(format.Newest, format.Oldest+1)},
 	}
 	if n.plan.Upgrade {
