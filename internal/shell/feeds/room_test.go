@@ -3,6 +3,7 @@ package feeds
 import (
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,7 @@ func (s *Service) largestPage(wanted context.Context, token string, wait time.Du
 }
 
 func TestIdleConsumersKeepNobodyWaitingAndEndWhenUnwanted(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the race detector can crash when many timers of a bubble fire in parallel
 	synctest.Test(t, func(t *testing.T) {
 		s := quietService()
 		wanted, hangUp := context.WithCancel(t.Context())
