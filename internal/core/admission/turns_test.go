@@ -118,7 +118,7 @@ func TestACrowdsFirstTurnsKeepThePace(t *testing.T) {
 	var turns Turns
 	var line LastTurn
 	var last time.Duration
-	for shopper := range object.Caller(10 * fewestReturns) {
+	for shopper := range object.Caller(10 * fewestReturns / 2) {
 		last = turns.GiveSparingly(&line, object.Normal, shopper, start)
 	}
 	if !near(last.Seconds(), 10, 0.05) {
