@@ -1114,7 +1114,7 @@ No answer is wrong. These were found by reading, and none has been measured.
 - A proxy diverts by what a neighbour said up to 5 s ago, and does not know whether that one is stopping or cut off. So two full holders can both divert for that long.
 - The refusals of a proxy that diverts pass no door, so their number in a poll has no bound.
 - One caller who keeps requests for a hot object queued for 300 ms in every 10 s keeps the holder backlogged. That stops the migration of all its objects.
-- All callers of one priority and one holder share a proxy's turns. One who ignores `Retry-After` takes them all, and anybody else who is refused is then sent away for half a minute or more, or a buyer for about 10 to 20 s.
+- All callers of one priority and one holder share a proxy's turns. One who ignores `Retry-After` takes them all, and anybody else who is refused is then sent away for half a minute or more, or a buyer for about 10 to 20 s. Since mended: [bug 1160](bug-1160-one-caller-takes-all-turns.md).
 - Reads of a distant hot object pass no window, and are merged only where they leave the region. Nothing slows them for the sake of the hub that merges them.
 
 ## Clients could starve a full proxy's core
