@@ -11,6 +11,7 @@ Found by: a test of disks from outside
 **Fix.** The same. A write or a sync that failed also counted as done, and let the log be cut. Such records are now owed, and the log stays until they are repaired or most keepers have vouched for them.
 
 **What failed on the way.** At first only repair ended a debt. In seed 39 a proxy then never finished leaving, since nobody repairs a former keeper.
+Offers then ended where the replica did. In seed 1045430352633 a former keeper owed a record beyond that, and the cluster never settled.
 
 **Test.** `TestNoRecordIsDroppedForAFullBuffer`, `TestALogOutlastsTheRecordsThatNoDiskCouldTake` and `TestRecordsThatTheDiskHasFailedToTakeAreOwedUntilTheyAreRepaired`.
 

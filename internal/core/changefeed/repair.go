@@ -80,6 +80,8 @@ func (s *Store) beginRound(a *atlas.Atlas, self object.ProxyID, now object.Milli
 		keeps := slices.Contains(keepers(a, st.id.Shelf), self)
 		if keeps {
 			st.keptIn = s.round
+		} else {
+			st.offerEnd = 0 // its replica may never come further
 		}
 		st.length = max(st.length, head.Length, finalLength(a, st.id))
 		if s.mostHave(a, st, st.offeredOwed, max(s.round, 2)-2) {

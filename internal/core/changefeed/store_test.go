@@ -310,6 +310,19 @@ func TestRecordsThatTheDiskHasFailedToTakeAreOwedUntilTheyAreRepaired(t *testing
 	}
 }
 
+// Its replica has been let go while it was behind, and will come no further.
+func TestAFormerKeeperOffersAllThatItOwes(t *testing.T) {
+	b := newBench(t)
+	b.atlas.Shelves[0].Voters = []object.ProxyID{2, 3, 4}
+	b.setHeads([]Head{{Stream: theStream, Length: 2}}, b.now)
+	b.stream(theStream).owed = spans{{2, 3}}
+	b.vouchedBy()
+	b.vouchedBy(2, 3)
+	if b.beginRound(b.atlas, 1, b.now); !b.hasSynced(theStream.Shelf, 0) {
+		t.Error("its log must stay, though most keepers have vouched")
+	}
+}
+
 func TestAReplicaThatStartsOverForgetsItsRecords(t *testing.T) {
 	b := newBench(t)
 	b.add(theStream, 0, &Record{At: 1e12, Changes: []Change{{Value: []byte(`"of another history"`)}}}, 0)
