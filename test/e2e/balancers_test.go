@@ -266,7 +266,7 @@ func TestTheShippedBalancersKeepRefusalsAndCarryManyWatches(t *testing.T) {
 	site.EnableHTTP2 = true
 	site.StartTLS()
 	t.Cleanup(site.Close)
-	for name, startIt := range map[string]func(*testing.T, string) string{"nginx.conf": startNginx, "haproxy.cfg": startHAProxy} {
+	for name, startIt := range shippedBalancers {
 		t.Run(name, func(t *testing.T) {
 			url := "https://" + startIt(t, shipped(t, name, hostOf(first.URL), hostOf(second.URL), filepath.Join(first.Data, "ca.pem"), site.TLS.Certificates[0]))
 			transport := site.Client().Transport.(*http.Transport).Clone()
@@ -310,7 +310,7 @@ func TestTheShippedBalancersKeepRefusalsAndCarryManyWatches(t *testing.T) {
 // The header of the shipped files is a promise, also for a connection that has been used before.
 func TestTheShippedBalancersSendNoRequestTwice(t *testing.T) {
 	t.Parallel()
-	for name, startIt := range map[string]func(*testing.T, string) string{"nginx.conf": startNginx, "haproxy.cfg": startHAProxy} {
+	for name, startIt := range shippedBalancers {
 		var copies atomic.Int32
 		breaking := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPut {
