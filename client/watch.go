@@ -50,12 +50,13 @@ type Event struct {
 //
 // It reconnects by itself, at other proxies if need be, and never goes back. Its keys are stale
 // meanwhile, and while a slow network or a slow caller keeps it 2 s behind, or its proxy stands still. It ends when the context does, and with an error only if a proxy refuses
-// it for good, as when the token has expired and there is no newer one. A token source that fails is asked again.
+// it for good, as when the token has expired and there is no newer one, or if balancers at all its URLs find it too long.
+// A token source that fails is asked again.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		w := watch{client: c, keys: map[string]*watchedKey{}, patience: firstPatience, losses: make(losses, len(c.proxies.urls))}
+		w := watch{client: c, keys: map[string]*watchedKey{}, patience: firstPatience, losses: make(losses, len(c.proxies.urls)), tooLongFor: map[int]bool{}}
 		w.tell = func(e Event) {
 			if ctx.Err() == nil && !yield(e, nil) {
 				cancel()
@@ -84,6 +85,8 @@ type watch struct {
 	openings openings
 	// losses are forgotten once a stream has given the state of every key.
 	losses losses
+	// tooLongFor has the URLs at which a server on the way has turned down the request itself, since the last stream.
+	tooLongFor map[int]bool
 	// refuge is the proxy whose stream ended last with a key live, and leftAt is when the search for a better one began.
 	// The watch goes back there once if that search gives no state for watchSilence, and leftAt is then zero.
 	refuge int
@@ -129,10 +132,15 @@ func (w *watch) run(ctx context.Context) *Error {
 			break
 		}
 		live := w.liveKeys()
+		if tooLong(end.err) {
+			w.tooLongFor[proxy] = true
+		}
 		switch {
 		case lacksToken(end.err): // no fault of the proxy, and the source may have one soon
 		case permanent(end.err):
 			return end.err
+		case len(w.tooLongFor) == len(w.client.proxies.urls):
+			return &Error{Outcome: Refused, Status: end.err.Status, Detail: end.err.Detail + "; the watch's keys may be too long for a server on the way"}
 		default:
 			w.client.proxies.avoid(proxy)
 		}
@@ -157,6 +165,11 @@ func (w *watch) run(ctx context.Context) *Error {
 		}
 	}
 	return nil
+}
+
+// tooLong reports whether a failure has one of the statuses that balancers give to a long URL.
+func tooLong(e *Error) bool {
+	return e.Status == http.StatusBadRequest || e.Status == http.StatusRequestURITooLong || e.Status == http.StatusRequestHeaderFieldsTooLarge
 }
 
 func (w *watch) choose() (proxy int, returning bool) {
@@ -195,6 +208,7 @@ func (w *watch) leave(proxy int, opened time.Time, live int) {
 
 // read follows one stream to its end, which is always a failure.
 func (w *watch) read(o *opening) error {
+	clear(w.tooLongFor)
 	for _, key := range w.keys {
 		key.mentioned = false
 		key.stated = false
@@ -245,7 +259,7 @@ func (w *watch) read(o *opening) error {
 		}
 		w.heardAt = time.Now()
 		switch {
-		case !w.behind && (len(w.client.proxies.urls) == 1 || !w.doubts()): // a new stream sheds a backlog even at the same proxy
+		case !w.behind && !w.doubts(): // even at the same URL a new stream sheds a backlog, and a balancer may give it another proxy
 			w.leaveAt = time.Time{}
 		case w.leaveAt.IsZero():
 			w.leaveAt = time.Now().Add(w.patience + rand.N(w.patience/2))

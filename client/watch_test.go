@@ -48,6 +48,15 @@ func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
 			http.Error(w, `{"outcome":"refused","code":"`+code+`","detail":"`+code+`"}`, status)
 		}
 	}
+	// balances stands for one URL with a proxy for each request.
+	balances := func(proxies ...http.HandlerFunc) http.HandlerFunc {
+		var asked atomic.Int32
+		return func(w http.ResponseWriter, r *http.Request) { proxies[min(int(asked.Add(1)), len(proxies))-1](w, r) }
+	}
+	ownPage := func(status int) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", status) }
+	}
+	cutOff := sends(object(1)+"event: stale\ndata: {\"key\":\"k\"}\n\n", ": 600000 1200000\n\n") // its lease outlasts the test
 	for name, c := range map[string]struct {
 		proxies []http.HandlerFunc
 		want    string
@@ -55,7 +64,10 @@ func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
 		"when the stream ends":     {[]http.HandlerFunc{ends(object(1)), sends(object(1)+object(2), "")}, "1 stale live 2"},
 		"when it ends in an event": {[]http.HandlerFunc{ends(object(1) + object(9)[:30]), sends(object(2), "")}, "1 stale 2 live"},
 		"when it is silent":        {[]http.HandlerFunc{sends(object(1), ""), sends(object(2), "")}, "1 stale 2 live"},
-		"when a key stays stale":   {[]http.HandlerFunc{sends(object(1)+"event: stale\ndata: {\"key\":\"k\"}\n\n", ":\n\n"), sends(object(2), "")}, "1 stale 2 live"},
+		"when a key stays stale":   {[]http.HandlerFunc{cutOff, sends(object(2), "")}, "1 stale 2 live"},
+		"also behind a balancer":   {[]http.HandlerFunc{balances(cutOff, sends(object(2), ""))}, "1 stale 2 live"},
+		"when its URL is too long": {[]http.HandlerFunc{ends(object(1)), ownPage(414), sends(object(2), "")}, "1 stale 2 live"},
+		"unless it is so for all":  {[]http.HandlerFunc{balances(ends(object(1)), ownPage(502), ownPage(414))}, "1 stale refused: \"414 Request URI Too Long\" is not an answer of Fletch; the watch's keys may be too long for a server on the way"},
 		"when it stays behind":     {[]http.HandlerFunc{crawls(object(1), object(2)), sends(object(3), "")}, "1 stale 2 3"},
 		"but not if it catches up": {[]http.HandlerFunc{crawls(object(1), object(2)+": 60000\n\n")}, "1 stale 2 live"},
 		"but not without a token":  {[]http.HandlerFunc{ends(object(1)), refuses(503, "unavailable"), refuses(401, "unauthorized")}, "1 stale refused: unauthorized"},

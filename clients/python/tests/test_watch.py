@@ -6,7 +6,7 @@ from unittest import mock
 
 from fletch import Event, Refused
 
-from .scripted import Case, problem, silence, stream
+from .scripted import Case, answer, problem, silence, stream
 
 
 def state(version):
@@ -56,6 +56,19 @@ class Watches(Case):
     def test_it_leaves_a_proxy_where_a_key_stays_stale(self):
         cut_off = self.proxy(stream(state(1), ("stale", {"key": "k"}), then=heartbeats))
         self.expect([cut_off, self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)
+
+    @mock.patch("fletch._watch.FIRST_PATIENCE", 0.1)
+    def test_it_asks_its_only_url_again_if_a_key_stays_stale(self) -> None:
+        balancer = self.proxy(stream(state(1), ("stale", {"key": "k"}), b": 600000 1200000\n\n", then=heartbeats), stream(state(2)))
+        self.expect([balancer], seen(1), STALE, seen(2), LIVE)
+
+    def test_it_ends_only_if_it_is_too_long_for_the_servers_at_all_its_urls(self) -> None:
+        for status in 400, 414, 431:
+            too_long = answer(status, b"<html>")
+            self.expect([self.proxy(stream(state(1))), self.proxy(too_long), self.proxy(stream(state(2)))], seen(1), STALE, seen(2), LIVE)
+            balancer = self.proxy(answer(502, b"<html>"), too_long, problem(403, "refused", "forbidden"))
+            with self.assertRaisesRegex(Refused, f"{status}.*too long"):
+                list(self.client(balancer).watch(["k"]))
 
     def test_it_is_live_only_under_a_lease_though_its_proxy_stood_still_unawares(self):
         def frozen(request):

@@ -22,6 +22,8 @@ const longestPatienceMs = 30_000;
 const returnSpreadMs = 500;
 const firstPauseMs = 50;
 const longestPauseMs = 2_000;
+/** The statuses that balancers give to a long URL. */
+const tooLong = [400, 414, 431];
 
 /**
  * News of a watched key. An absent key has version 0 and no value. "stale" says that the last
@@ -55,6 +57,8 @@ export class Watch<T> {
   readonly #decode: (text: string) => unknown;
   /** They are forgotten once a stream has given the state of every key. */
   readonly #losses: Losses = new Map();
+  /** Where a server on the way has turned down the request itself, since the last stream. */
+  readonly #tooLongFor = new Set<Proxy>();
   /**
    * The proxy whose stream ended last with a key live, and when the search for a better one began.
    * The watch goes back there once if that search gives no state for `silenceMs`.
@@ -111,6 +115,10 @@ export class Watch<T> {
       const live = this.#liveKeys();
       if (!lacksToken(problem)) {
         if (permanent(problem)) throw new FletchError(problem);
+        if (tooLong.includes(problem.status ?? 0)) this.#tooLongFor.add(proxy);
+        if (this.#tooLongFor.size === this.#proxies.length) {
+          throw new FletchError({ ...problem, outcome: "refused", detail: `${problem.detail}; the watch's keys may be too long for a server on the way` });
+        }
         proxy.failedAt = now;
       }
       yield* this.#doubt(now - began > 1_000 ? "all" : "shown");
@@ -188,6 +196,7 @@ export class Watch<T> {
       this.#behind = false;
       let lease: Lease | undefined;
       while (piece?.type === "head") {
+        this.#tooLongFor.clear();
         lease = new Lease(piece.at, lease, piece.waitedMs);
         if (lease.late) yield* this.#setBehind(true);
         piece = yield* this.#read(proxy, next, lease, new States(piece.keys));
@@ -222,8 +231,8 @@ export class Watch<T> {
       // An event that trickles in holds up all that follows. It is read to its end, or a slow link would get none.
       if (text.startsWith("event") && lease.ended) yield* this.#setBehind(true);
       if (blocks.length === 0) continue;
-      // A new stream sheds a backlog even at the same proxy.
-      if (!this.#behind && (this.#proxies.length === 1 || ![...this.#keys.values()].some((key) => key.doubted))) {
+      // Even at the same URL a new stream sheds a backlog, and a balancer may give it another proxy.
+      if (!this.#behind && ![...this.#keys.values()].some((key) => key.doubted)) {
         this.#leaveAt = Infinity;
       } else if (this.#leaveAt === Infinity) {
         this.#leaveAt = performance.now() + this.#patienceMs * (1 + Math.random() / 2);

@@ -12,6 +12,9 @@ const object = (version: number) => `event: object\ndata: {"key":"k","version":$
 const stale = 'event: stale\ndata: {"key":"k"}\n\n';
 const sends = (text: string): Step => (response) => response.write(text);
 const ends = (text: string): Step => (response) => response.end(text);
+const ownPage = (status: number): Step => (response) => response.writeHead(status).end("<html>");
+/** Stands for one URL with a proxy for each request. */
+const balances = (...proxies: Step[]): Step => (response) => (proxies.length > 1 ? proxies.shift() : proxies[0])?.(response);
 
 /** Watches k at scripted proxies, until it has so many events. */
 async function watch(t: TestContext, count: number, ...proxies: Step[]): Promise<string[]> {
@@ -83,10 +86,18 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
   test("leaves a proxy at which a key stays stale", async (t) => {
     const cutOff: Step = (response) => {
       response.write(object(1) + stale);
-      const beat = setInterval(() => response.write(":\n\n"), 200);
+      const beat = setInterval(() => response.write(": 600000 1200000\n\n"), 200); // its lease outlasts the test
       response.on("close", () => clearInterval(beat));
     };
     assert.deepEqual(await watch(t, 4, cutOff, sends(object(2))), ["é1", "stale", "é2", "live"]);
+    assert.deepEqual(await watch(t, 4, balances(cutOff, sends(object(2)))), ["é1", "stale", "é2", "live"]);
+  });
+
+  test("ends only if it is too long for the servers at all its URLs", async (t) => {
+    for (const status of [400, 414, 431]) {
+      assert.deepEqual(await watch(t, 4, ends(object(1)), ownPage(status), sends(object(2))), ["é1", "stale", "é2", "live"]);
+      await assert.rejects(watch(t, 2, balances(ownPage(502), ownPage(status), ends(object(1)))), { outcome: "refused", status });
+    }
   });
 
   test("returns to the proxy that served it before it has tried all silent ones", (t) => expectReturn(t, ["k"], object(1), 3_000));
