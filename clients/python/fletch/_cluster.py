@@ -1,6 +1,8 @@
+import contextlib
 import http.client
 import math
 import os
+import ssl
 import time
 import uuid
 
@@ -69,7 +71,8 @@ class Cluster:
         if date := _reckon(self._told):
             headers = {**headers, "Fletch-Sent": str(max(date, _reckon(self._floor)))}
         sent, sent_ms = Moment(), _clock.device_ms()
-        connection.request(method, path, body, headers)
+        with contextlib.suppress(ConnectionError, ssl.SSLError):  # a proxy may answer and hang up before it has the whole body
+            connection.request(method, path, body, headers)
         response = connection.getresponse()
         _clock.cluster.learn(response, sent_ms)
         self._epoch = response.getheader("Fletch-Epoch") or self._epoch

@@ -1,13 +1,14 @@
 """What a server between the client and a proxy may do, and what the client tells the proxy."""
 
 import itertools
+import socket
 import time
 from unittest import mock
 
 from fletch import Refused, Unknown
 from fletch._clock import Clock
 
-from .scripted import Case, answer, problem, stored
+from .scripted import Case, Handler, answer, problem, stored
 
 
 class Between(Case):
@@ -24,6 +25,19 @@ class Between(Case):
                 client = self.client(self.proxy(refuse))
                 self.assertRaises(kind, client.put, "k", 1)
                 self.assertRaises(Refused, client.get, "k")
+
+    def test_an_answer_is_read_though_the_proxy_hung_up_on_the_body(self) -> None:
+        def refuse_early(request: Handler) -> None:
+            if request.headers["Authorization"] == "Bearer 0":
+                request.close_connection = True
+                request.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # or the reset drops the answer's end
+                problem(401, "refused", "unauthorized")(request)
+            else:
+                request.play()
+
+        client = self.client(self.proxy(stored), token=map(str, itertools.count()).__next__)
+        with mock.patch.object(Handler, "do_PUT", refuse_early):
+            self.assertEqual(client.put("k", "x" * (16 << 20)), 7)  # more than the kernel's buffers take
 
     def test_a_token_is_renewed_after_a_refusal_in_doubt_which_stays_in_doubt(self):
         in_doubt, tokens = problem(401, "unknown", "unauthorized"), map(str, itertools.count())
