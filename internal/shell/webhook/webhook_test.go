@@ -1,12 +1,14 @@
 package webhook
 
 import (
+	"context"
 	"encoding/pem"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -191,5 +193,25 @@ func TestATryEndsInTimeThoughItsAnswerSwitchesProtocols(t *testing.T) {
 	case <-begin(s, atlasWith(url), "e"):
 	case <-time.After(25 * s.timeout):
 		t.Fatal("the try has not ended after 25 times its timeout")
+	}
+}
+
+func TestDialsThatGotNoAnswerDoNotKeepAnEndpointsConnections(t *testing.T) {
+	s, a := newSender(t), atlasWith(serve(t, verifying(secret)))
+	var dials atomic.Int64
+	s.timeout = 200 * time.Millisecond
+	s.dialer.ControlContext = func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
+		if dials.Add(1) <= int64(followup.Connections(a)) {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	for range followup.Connections(a) {
+		begin(s, a, "e")
+	}
+	for deadline := time.Now().Add(time.Minute); (<-begin(s, a, "e")).Error != ""; {
+		if time.Now().After(deadline) {
+			t.Fatalf("no message arrives, after %d dials", dials.Load())
+		}
 	}
 }
