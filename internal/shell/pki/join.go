@@ -23,6 +23,9 @@ import (
 // ErrRefused marks a failure to join that asking again will not cure.
 var ErrRefused = errors.New("refused")
 
+// ErrOtherAuthority is an ErrRefused that holds for one seed alone, which may have missed the rotation that a join token is from.
+var ErrOtherAuthority = fmt.Errorf("%w: that is not a proxy of the cluster that made the join token, or one of the two has missed a rotation of its certificate authority", ErrRefused)
+
 const (
 	joinTimeout     = 30 * time.Second
 	maxJoinRequest  = 8 << 10
@@ -117,7 +120,7 @@ func checkPin(chain []*x509.Certificate, pin string) error {
 	at := slices.IndexFunc(chain, func(c *x509.Certificate) bool { return Fingerprint(c.Raw) == pin })
 	switch {
 	case at < 0:
-		return fmt.Errorf("%w: that is not a proxy of the cluster that made the join token, or the token is from before a rotation of its certificate authority", ErrRefused)
+		return ErrOtherAuthority
 	case !certifiedBy(chain[at].Raw, chain):
 		return errors.New("it has no certificate from the join token's authority, perhaps because it has just joined itself")
 	}

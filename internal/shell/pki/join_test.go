@@ -168,7 +168,7 @@ func TestJoinerNeverShowsItsTokenToAnImpostor(t *testing.T) {
 		d := openDoor(t, a, config)
 		_, err := Join(t.Context(), d.addr, secret, must(NewKey()), newcomer)
 		d.with(func() {
-			if err == nil || errors.Is(err, ErrRefused) != c.final || d.atlas != a {
+			if err == nil || errors.Is(err, ErrRefused) != c.final || errors.Is(err, ErrOtherAuthority) != c.final || d.atlas != a {
 				t.Errorf("%s: %v", name, err)
 			}
 		})

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -63,23 +65,28 @@ func probe(addrs ...string) error {
 }
 
 // askSeeds goes round the seeds until one admits or refuses the proxy. Admission
-// can safely be repeated, so attempts may overlap.
+// can safely be repeated, so attempts may overlap. A seed that lacks the token's authority
+// may be behind, so it takes all of them to refuse for that.
 func askSeeds(ctx context.Context, c *Config, ask func(context.Context, string) (*atlas.Atlas, error)) (*atlas.Atlas, error) {
 	type reply struct {
+		seed  string
 		atlas *atlas.Atlas
 		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan reply)
+	hopeful := slices.Clone(c.Seeds) // those that have not shown another authority
+	var mismatch error
 	first, complained := rand.IntN(len(c.Seeds)), time.Now()
 	for turn := 1; ; turn++ {
 		go func() {
 			attempt, cancel := context.WithTimeout(ctx, joinAttempt)
 			defer cancel()
-			a, err := ask(attempt, c.Seeds[(first+turn)%len(c.Seeds)])
+			seed := c.Seeds[(first+turn)%len(c.Seeds)]
+			a, err := ask(attempt, seed)
 			select {
-			case replies <- reply{a, err}:
+			case replies <- reply{seed, a, err}:
 			case <-ctx.Done():
 			}
 		}()
@@ -88,12 +95,18 @@ func askSeeds(ctx context.Context, c *Config, ask func(context.Context, string) 
 			return nil, ctx.Err()
 		case <-time.After(joinHedge):
 		case r := <-replies:
-			if r.err == nil || errors.Is(r.err, pki.ErrRefused) {
+			if errors.Is(r.err, pki.ErrOtherAuthority) {
+				mismatch = r.err
+				hopeful = slices.DeleteFunc(hopeful, func(seed string) bool { return seed == r.seed })
+			} else if r.err == nil || errors.Is(r.err, pki.ErrRefused) {
 				return r.atlas, r.err
+			}
+			if len(hopeful) == 0 {
+				return nil, mismatch
 			}
 			if time.Since(complained) > 5*time.Second {
 				complained = time.Now()
-				c.Log.Warn("still trying to join", "error", r.err)
+				c.Log.Warn("still trying to join", "error", cmp.Or(mismatch, r.err), "seeds", hopeful)
 			}
 			time.Sleep(joinPause / time.Duration(len(c.Seeds)))
 		}

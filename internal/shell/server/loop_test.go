@@ -205,6 +205,29 @@ func TestJoiningGetsPastDeadAndSilentSeedsButNotARefusal(t *testing.T) {
 	})
 }
 
+func TestJoiningEndsForAnotherAuthorityOnlyIfEverySeedHasOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		ask := func(_ context.Context, seed string) (*atlas.Atlas, error) {
+			switch {
+			case seed != "late":
+				return nil, pki.ErrOtherAuthority
+			case asked.Add(1) > 3:
+				return &atlas.Atlas{}, nil
+			}
+			return nil, errors.New("no answer")
+		}
+		config := &Config{Seeds: []string{"behind", "late"}, Log: slog.New(slog.DiscardHandler)}
+		if _, err := askSeeds(t.Context(), config, ask); err != nil {
+			t.Errorf("beside a seed that admits it: %v", err)
+		}
+		config.Seeds = []string{"behind", "foreign", "foreign"}
+		if _, err := askSeeds(t.Context(), config, ask); !errors.Is(err, pki.ErrRefused) {
+			t.Errorf("with no such seed: %v", err)
+		}
+	})
+}
+
 func TestSpacingRoundsDoesNotLoseTheCoresAlarm(t *testing.T) {
 	t.Run("on several processors", spaceRounds)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
