@@ -97,6 +97,9 @@ This needs no key, so it also replaces an authority whose key is lost.`,
 	r = withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
 		all, err := c.BeginRotation(ctx)
 		for deadline := time.Now().Add(r.timeout); err == nil && !isKept(all.Next); all, err = c.Authorities(ctx) {
+			if err := checkNextKey(all); err != nil {
+				return err
+			}
 			if time.Now().After(deadline) {
 				return hinted(errors.New("the rotation has begun, but its keepers do not have the key yet"), "`fletch authority status` shows them, and their logs say why")
 			}
@@ -114,9 +117,19 @@ This needs no key, so it also replaces an authority whose key is lost.`,
 	return cmd
 }
 
+// checkNextKey reports a rotation that can never be finished.
+func checkNextKey(all client.Authorities) error {
+	if all.Next != nil && all.Next.KeyLost {
+		return hinted(errors.New("a rotation is under way, but the next authority's key is lost"), "run `fletch authority cancel`, and rotate again")
+	}
+	return nil
+}
+
+// isKept reports whether the cluster would finish a rotation to an authority.
 func isKept(ca *client.Authority) bool {
+	has := func(k client.Keeper) bool { return k.State == "up" && k.Key == "keeping" }
 	lacks := func(k client.Keeper) bool { return k.State == "up" && k.Key == "fetching" }
-	return ca != nil && ca.Certificate != "" && !slices.ContainsFunc(ca.Keepers, lacks)
+	return ca != nil && slices.ContainsFunc(ca.Keepers, has) && !slices.ContainsFunc(ca.Keepers, lacks)
 }
 
 func newAuthorityExport() *cobra.Command {
@@ -184,6 +197,9 @@ trust the new authority keeps its open connections, but can make no more.`,
 		}
 		if all.Next == nil {
 			return noRotation(ctx, c, all.Current)
+		}
+		if err := checkNextKey(all); err != nil {
+			return err
 		}
 		if own := fingerprintsIn(r.trustFile()); slices.Contains(own, all.Current.Fingerprint) && !slices.Contains(own, all.Next.Fingerprint) {
 			return hinted(fmt.Errorf("%s lacks the next authority, so finishing would lock you out", r.trustFile()),
