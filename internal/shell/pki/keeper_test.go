@@ -232,6 +232,26 @@ func TestCertificatesRenewThemselvesWhateverOneClockSays(t *testing.T) {
 	}
 }
 
+func TestAJumpOfAllClocksLeavesCertificatesOfTheUsualLife(t *testing.T) {
+	for name, jumps := range map[string][]time.Duration{"ahead and back": {10 * year, 0}, "behind": {-year}, "ahead and then behind": {10 * year, 0, -year}} {
+		w, _, second, _ := newWorld(t)
+		w.now = w.now.Add(11 * day)
+		w.work()
+		for _, jump := range jumps {
+			for _, p := range w.proxies {
+				p.drift = jump
+			}
+			w.work()
+			second.restart("shop.example")
+		}
+		for _, p := range w.proxies {
+			if left := p.identity.serving().leaf.NotAfter.Sub(w.now); left > certificateLife || left < renewBefore {
+				t.Errorf("%s: the certificate of proxy %d lasts %d days", name, p.identity.id, left/day)
+			}
+		}
+	}
+}
+
 // The cluster's time is 25 days behind the machine's. By that, its current certificate has ended and the next has not.
 func TestAFastClockDoesNotShowTheNextAuthority(t *testing.T) {
 	w, first, second, _ := newWorldAt(t, time.Now().Add(-34*day))

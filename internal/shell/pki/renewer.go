@@ -18,13 +18,15 @@ import (
 const (
 	// TrustFileName is where a data folder has TrustFile.
 	TrustFileName = "ca.pem"
-	// certificatesFile lets a proxy restart while no keeper can be reached.
+	// certificatesFile lets a proxy restart while no keeper can be reached. Of two from one authority, the second has replaced the first.
 	certificatesFile = "certificates.json"
 )
 
 const (
 	// renewBefore is therefore how long the cluster can do without any keeper.
 	renewBefore = 20 * 24 * time.Hour
+	// A certificate with more than this left was signed by a clock that was ahead, or else is judged by one that is behind.
+	longestLeft = certificateLife + 24*time.Hour
 	// All proxies hear of a next authority at once, and keepers serve clients too. So those
 	// that are in no hurry spread their questions over this much time for each proxy.
 	spreadPerProxy = 10 * time.Millisecond
@@ -36,6 +38,7 @@ type Renewer struct {
 	identity *Identity
 	keeper   *Keeper // this proxy's own
 	hosts    []string
+	replaced []Certificate // the last but one from each authority
 	unsaved  bool
 	log      *slog.Logger
 }
@@ -47,7 +50,7 @@ func NewRenewer(identity *Identity, keeper *Keeper, hosts []string) *Renewer {
 	var saved []Certificate
 	err := loadJSON(filepath.Join(keeper.dir, certificatesFile), &saved)
 	for _, c := range saved {
-		err = errors.Join(err, identity.Accept(c))
+		err = errors.Join(err, r.accept(c))
 	}
 	if err != nil {
 		r.log.Warn("ignoring a certificate", "file", certificatesFile, "error", err)
@@ -71,13 +74,13 @@ func (r *Renewer) Renew(ctx context.Context) (err error) {
 	r.identity.SetAtlas(a)
 	r.identity.setTime(r.keeper.cluster.Now())
 	for _, ca := range published(a) {
-		if r.due(ca) {
+		if r.due(ca) || r.undoesJump(ca, r.keeper.cluster.Now().Add(certificateLife)) {
 			err = errors.Join(err, r.renew(ctx, a, ca))
 		}
 	}
 	if r.unsaved {
 		_, certificates := r.identity.state()
-		failure := saveJSON(filepath.Join(r.keeper.dir, certificatesFile), certificates)
+		failure := saveJSON(filepath.Join(r.keeper.dir, certificatesFile), slices.Concat(r.replaced, certificates))
 		r.unsaved = failure != nil
 		err = errors.Join(err, failure)
 	}
@@ -98,7 +101,31 @@ func (r *Renewer) due(ca atlas.Authority) bool {
 	return c == nil || c.leaf.NotAfter.Sub(r.keeper.cluster.Now()) < renewBefore
 }
 
-// renew replaces a certificate only by one that lasts longer, so a keeper's slow clock takes nothing away.
+// undoesJump reports whether a certificate with some end should replace one that was signed while clocks were ahead.
+// Clocks that are behind also make a certificate look too long. But only those that have come back give an end after its predecessor's.
+func (r *Renewer) undoesJump(ca atlas.Authority, end time.Time) bool {
+	c, before, now := r.fitting(ca), find(r.replaced, ca), r.keeper.cluster.Now()
+	return c != nil && before != nil && c.leaf.NotAfter.Sub(now) > longestLeft && end.Sub(now) > renewBefore && !end.Before(before.leaf.NotAfter)
+}
+
+// accept gives the identity a certificate, and remembers the one that this replaces.
+func (r *Renewer) accept(c Certificate) error {
+	_, before := r.identity.state()
+	if err := r.identity.Accept(c); err != nil {
+		return err
+	}
+	_, kept := r.identity.state()
+	ca := atlas.Authority{Certificate: c.Authority}
+	r.replaced = slices.DeleteFunc(r.replaced, func(old Certificate) bool {
+		return old.from(ca) || find(kept, atlas.Authority{Certificate: old.Authority}) == nil
+	})
+	if old := find(before, ca); old != nil {
+		r.replaced = append(r.replaced, *old)
+	}
+	return nil
+}
+
+// renew replaces a certificate only by one that lasts longer, or undoes a jump. So a keeper's slow clock takes nothing away.
 func (r *Renewer) renew(ctx context.Context, a *atlas.Atlas, ca atlas.Authority) error {
 	if current := r.fitting(a.Authorities[0]); current != nil && r.keeper.cluster.Now().Before(current.leaf.NotAfter) {
 		select {
@@ -120,8 +147,8 @@ func (r *Renewer) renew(ctx context.Context, a *atlas.Atlas, ca atlas.Authority)
 	if err != nil {
 		return err
 	}
-	if old := r.fitting(ca); old == nil || leaf.NotAfter.After(old.leaf.NotAfter) {
-		if err := r.identity.Accept(fresh); err != nil {
+	if old := r.fitting(ca); old == nil || leaf.NotAfter.After(old.leaf.NotAfter) || r.undoesJump(ca, leaf.NotAfter) {
+		if err := r.accept(fresh); err != nil {
 			return err
 		}
 		r.unsaved = true
