@@ -24,7 +24,7 @@ import (
 //
 //   - Every copy meets the same refusal, since it is for the request's own bytes. SureFor is then "*".
 //   - There is no other copy, since the request shows no sign of anything in between, and its sender or a balancer
-//     says in Fletch-No-Resend that it sends each request once. SureFor is then the address that the sender has dialled.
+//     says in Fletch-No-Resend that it resends nothing, unless after a 503. SureFor is then the address that the sender has dialled.
 //   - It names this very proxy as its host, and comes from one of Fletch's clients. A server in between can hide itself from a proxy
 //     by rewriting Host, but not from such a client, which compares SureFor with the address that it has dialled.
 //
