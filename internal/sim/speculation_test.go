@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-var speculationSeeds = flag.Uint64("speculation.seeds", 4, "how many seeds TestSpeculationCostsOnlyTime runs")
+var speculationSeeds = flag.Uint64("speculation.seeds", 8, "how many seeds TestSpeculationCostsOnlyTime runs")
 
 func TestSpeculationCostsOnlyTime(t *testing.T) {
 	if testing.Short() {
