@@ -12,4 +12,4 @@ Found by: a test of recoveries with old disks and full memory, on real processes
 
 **Test.** `TestAReportIsLoggedOnlyWithTheVersionThatChangesItsShelf`.
 
-**Cost.** None.
+**What is left.** In one run afterwards no proxy passed its limit, and 50 tokens added little. But the peaks were 400 to 499 MiB already before those. That was not profiled.
