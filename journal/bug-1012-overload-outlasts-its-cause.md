@@ -20,7 +20,19 @@ They answered 654 a second in the surge, and under 400 for the 24 s after it.
 **Tests.** `TestARefusalAtTheDoorCostsNoCheckOfASignature`, `TestAnUnverifiedTokenEarnsNoPriorityAndTakesNobodysTurn`, `TestAFalseTokenIsNoWayPastTheThrottle`,
 `TestACrowdThatMustBeRefusedLeavesMostOfTheTimeForWork`, `TestACrowdedDoorStartsNothingForAClientThatHasHungUp` and `TestACrowdsFirstTurnsKeepThePace`.
 
-**Runs of the whole change.** The host took up to two fifths of the time in these, so they show little.
+**Runs.** The host took a changing share of the time, up to two fifths. A prototype that had answered 3,681 a second and recovered in 5 s answered 2,703 just after these runs, and did not recover in 7 s.
+So the capacity was probably lower by then. It was not measured again.
+
+| The independent client | Answers a second in the surge | In the next 10 s | Within 1 s, from 5 s after | `fletch where` in the surge |
+|---|---|---|---|---|
+| before | 654; 452 | 354; 161 | 0%; 0% | timed out three times of four, in one run |
+| without the last row above | 2,864 | 5,556 | 57%: it recovered, and fell again | 3 to 6 s |
+| after | 2,237; 2,357; 2,845 | 1,702; 2,528; 2,818 | 44%; 58%; 75% | 3 to 6 s, twelve times of twelve |
+
+| The lab: 4,000, 20,000 and 4,000 a second on three cores | Answers a second in the surge | In the next 30 s | Later ones never answered | Over 1 s, in the last 15 s | Elections | Host's share |
+|---|---|---|---|---|---|---|
+| before, beside a build | 1,064 | 625 | 106,814 | 97% | 2 | 24 to 33% |
+| after | 3,052 | 5,441 | 19,594 | 0% | 0 | 9 to 22% |
 
 **What is left.** The aim is 70% of the capacity, quick refusals, and normal waits 5 s after the surge. It is not met.
 - Offered five times the capacity, a prototype answered about two thirds of it. But it could not refuse the rest as fast as they came, and waits were still long 14 s later.
