@@ -53,7 +53,7 @@ func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (s
 		x.Queues.release(r.Op.Keys)
 		return false, true // its origin has yet to hear of the cluster version, and so has not sent the token's prefixes
 	}
-	if effects.Lacking && first && x.startsOver(r) {
+	if effects.Lacking && first && x.startsOver(r, found) {
 		x.Queues.release(r.Op.Keys)
 		x.Env.Send(r.ReplyTo.Proxy, &wire.Needs{RequestID: r.ReplyTo.RequestID, Keys: found})
 		return false, true
@@ -143,11 +143,14 @@ func (x *runner) barred(r *wire.OpRequest, key object.Key) (why string) {
 
 // startsOver reports whether a request had better go back to its origin with its keys. It then takes the way, and
 // waits at the window, of one that named them all. That costs little if the origin is near, and nothing has come far to be here.
-func (x *runner) startsOver(r *wire.OpRequest) bool {
+// It also goes back if an object may be stranded, since only its origin can find out, and have it refused.
+func (x *runner) startsOver(r *wire.OpRequest, found []object.Key) bool {
 	anchors := func(key object.Key) bool {
 		return x.Object(key).Home != 0 || x.Stats.Rate(key, x.Env.Now) >= access.Busy
 	}
-	return r.Op.Step == nil && r.Misses == 0 && x.Env.Near(r.ReplyTo.Proxy) && !slices.ContainsFunc(r.Op.Keys, anchors)
+	doubtful := func(key object.Key) bool { return x.Lacks(key) && x.Router.MayBeStranded(key) }
+	cheap := x.Env.Near(r.ReplyTo.Proxy) && !slices.ContainsFunc(r.Op.Keys, anchors)
+	return r.Op.Step == nil && r.Misses == 0 && (cheap || slices.ContainsFunc(found, doubtful))
 }
 
 // rekey replaces a request's operation, and keeps its rank and what it knows of the objects that both have. The waiter may be nil.

@@ -10,41 +10,91 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// A search goes to every proxy, and names that are not in use are sought in vain. So searches are few and small.
+// A search goes to every proxy, so the larger the fleet, the fewer there are.
 const (
-	seekGap  = time.Second
-	seekKeys = 32
+	seekGapPerProxy = 10 * time.Millisecond
+	longestSeekGap  = time.Second
+	// A search has about so many bytes of keys that have not been sought lately, and so many of others.
+	freshSeekBytes  = 16 << 10
+	repeatSeekBytes = 1 << 10
+	// All keys count as fresh again after seekMemory, or once maxSought have been sought.
+	seekMemory = time.Minute
+	maxSought  = 1 << 15
 )
 
 // seeker finds objects without their buckets. Only a bucket is sure to know the way to an object,
 // so while its shelf is stranded, a proxy that has no arrow asks all others who has the object.
+//
+// Unused names and stranded objects are sought in vain, again and again. They have room of their own, and so cannot
+// crowd out an object that would be found. They are repeated at all because an object that is moving may be missed.
 type seeker struct {
-	keys  []object.Key // for the next search
-	dueAt time.Duration
-	since time.Duration // when the searches began that have followed each other without a break
+	fresh, repeats seekList // for the next search
+	// sought has the number of the last search that each key was listed for.
+	sought   map[object.Key]uint64
+	searches uint64
+	forgotAt time.Duration
+	dueAt    time.Duration
+	since    time.Duration // when the searches began that have followed each other without a break
 }
 
-// Seek looks for an object whose bucket is stranded. If it is found, an arrow will lead later requests to it.
+type seekList struct {
+	keys  []object.Key
+	bytes int
+}
+
+// Seek looks for an object whose bucket is stranded. If it is found, this proxy gets an arrow to it.
 func (r *Router) Seek(key object.Key) {
-	if s := &r.seeker; len(s.keys) < seekKeys && !slices.Contains(s.keys, key) {
-		s.keys = append(s.keys, key)
+	s := &r.seeker
+	list, room := &s.fresh, freshSeekBytes
+	last, repeated := s.sought[key]
+	if repeated {
+		list, room = &s.repeats, repeatSeekBytes
 	}
+	if repeated && last == s.searches || list.bytes >= room {
+		return
+	}
+	if s.sought == nil {
+		s.sought, s.forgotAt = map[object.Key]uint64{}, r.env.Now
+	}
+	s.sought[key] = s.searches
+	list.keys = append(list.keys, key)
+	list.bytes += len(key)
 }
 
 func (r *Router) sendSearch() {
-	s := &r.seeker
-	if len(s.keys) == 0 || r.env.Now < s.dueAt {
+	s, proxies := &r.seeker, r.env.View.Proxies
+	if r.env.Now < s.dueAt {
 		return
 	}
-	search := &wire.Search{Keys: s.keys}
-	s.keys = nil
-	if r.env.Now-s.dueAt > seekGap {
+	if r.env.Now-s.forgotAt > seekMemory || len(s.sought) >= maxSought {
+		s.sought = nil
+	}
+	keys := slices.Concat(s.fresh.keys, s.repeats.keys)
+	if len(keys) == 0 {
+		return
+	}
+	s.fresh, s.repeats = seekList{}, seekList{}
+	s.searches++
+	if r.env.Now-s.dueAt > longestSeekGap {
 		s.since = r.env.Now
 	}
-	s.dueAt = r.env.Now + max(seekGap, fanout.ShortPause(len(r.env.View.Proxies), r.env.Now-s.since))
-	for i := range r.env.View.Proxies {
-		if p := &r.env.View.Proxies[i]; p.State != atlas.Removed && p.State != atlas.Absent {
+	gap := min(time.Duration(len(proxies))*seekGapPerProxy, longestSeekGap)
+	s.dueAt = r.env.Now + max(gap, fanout.ShortPause(len(proxies), r.env.Now-s.since))
+	search := &wire.Search{Keys: keys}
+	for i := range proxies {
+		if p := &proxies[i]; p.State != atlas.Removed && p.State != atlas.Absent {
 			r.env.Send(p.ID, search)
 		}
 	}
+}
+
+// MayBeStranded reports whether an object may be on a stranded shelf. Objects move within their
+// region more often than arrows tell, so that is true of all in the region of one. One without an arrow may be anywhere.
+func (r *Router) MayBeStranded(key object.Key) bool {
+	if !r.Outages.AnyStranded() {
+		return false
+	}
+	route := wire.Route{Key: key}
+	there := r.env.View.Shelf(r.Aim(&route))
+	return route.Place.Shelf == 0 || there != nil && r.Outages.StrandedIn(there.Region)
 }

@@ -20,7 +20,7 @@ type Operation struct {
 	// Step is nil unless the operation acts on a follow-up.
 	Step   *Step
 	Caller Caller
-	// Arrived is when a user's attempt reached its origin, and 0 for other callers. See wire.Age.
+	// Arrived is when the operation began to wait, or 0 if that is its ID's date. See wire.Age.
 	Arrived Millis
 	// User is nil for a service token, which the API has checked.
 	User *User
@@ -69,6 +69,21 @@ func (op *Operation) UserCaller() Caller {
 	}
 	return op.Caller
 }
+
+// BegunAt returns the operation, or a copy of it, as one that began to wait at some time.
+func (op *Operation) BegunAt(began Millis) *Operation {
+	if began == op.ID.Time() {
+		began = 0 // ages that compare as equal must be equal
+	}
+	if began != op.Arrived {
+		op = new(*op)
+		op.Arrived = began
+	}
+	return op
+}
+
+// ReadsOne reports whether the operation only reads one object. Like any read, that is no reason to move it.
+func (op *Operation) ReadsOne() bool { return op.Writes == 0 && len(op.Keys) == 1 && op.Step == nil }
 
 // Call runs a deployed procedure.
 type Call struct {

@@ -1,6 +1,8 @@
 package origin
 
 import (
+	"slices"
+
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -13,10 +15,11 @@ import (
 //
 // It keeps its request ID, and if the window has no room the origin cannot just refuse it: a copy of the first try may
 // still run. It has the holder commit the refusal instead, which ends every copy under that request ID.
+// It does the same if a found object is on a stranded shelf.
 type needs struct {
 	// op has the found keys too. It is nil until the request has been handed back.
 	op *object.Operation
-	// refusal is the window's, if that had no room.
+	// refusal is set if the window had no room, or a found object is stranded.
 	refusal *wire.Answer
 }
 
@@ -30,7 +33,7 @@ func (s *submitter) startOver(running *operation, found []object.Key) {
 	r.keys = op.Keys
 	r.resendAt = r.deadline
 	windows.leave(&r.place)
-	windows.apply(s.windowFor(op, running.priority), r.place.claim, span{r.began, r.deadline}, func(p place, refusal *wire.Answer) {
+	leave := func(p place, refusal *wire.Answer) {
 		if s.requests.pending[r.id] == nil {
 			windows.leave(&p)
 			return
@@ -43,6 +46,14 @@ func (s *submitter) startOver(running *operation, found []object.Key) {
 		r.sends--
 		r.misses = max(r.misses-1, 0)
 		s.requests.transmit(r)
+	}
+	doubtful := slices.DeleteFunc(slices.Clone(found), func(key object.Key) bool { return !s.doubtful(key) })
+	s.reads.readAll(doubtful, op.UserCaller(), r.deadline-s.env.Now, func(answers []*wire.Answer) {
+		if allSucceeded(answers) {
+			windows.apply(s.windowFor(op, running.priority), r.place.claim, span{r.began, r.deadline}, leave)
+		} else {
+			leave(place{}, windows.strandedRefusal(running.priority))
+		}
 	})
 }
 
@@ -55,7 +66,7 @@ func (n *needs) fill(m *wire.OpRequest) *wire.OpRequest {
 	return m
 }
 
-// explain gives the refusal that the holder has committed the window's reason, and its advice.
+// explain gives the refusal that the holder has committed the origin's reason, and its advice.
 func (n *needs) explain(answer *wire.Answer) *wire.Answer {
 	if n.refusal == nil || answer.Outcome.Status != object.Overloaded {
 		return answer

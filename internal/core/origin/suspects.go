@@ -3,15 +3,13 @@ package origin
 import (
 	"maps"
 	"time"
-
-	"github.com/halden-market/fletch/internal/core/object"
 )
 
 // An operation that stalls or crashes its holder would do the same to each new
 // leader that it is sent to. Its origin cannot tell it from the others that were
 // under way at the time, so the penalty starts small. After two lost leaders an
 // attempt ends as "unknown", and the client may try again at once. After each
-// further one, the ID is refused here for a while.
+// further one, the operation is refused here for a while.
 
 const (
 	suspectAfter = 2
@@ -42,29 +40,29 @@ func (l *losses) add(now time.Duration) bool {
 func (l *losses) suspect() bool { return l.count >= suspectAfter }
 
 // suspects remembers the losses of operations whose last attempt had no answer.
-type suspects map[object.OpID]losses
+type suspects map[opName]losses
 
-func (s suspects) remember(id object.OpID, l losses) {
+func (s suspects) remember(name opName, l losses) {
 	if l.count > 0 && len(s) < maxSuspects {
-		s[id] = l
+		s[name] = l
 	}
 }
 
 // resume gives the losses that a new attempt starts with.
-func (s suspects) resume(id object.OpID, now time.Duration) losses {
-	earlier := s[id]
-	delete(s, id)
+func (s suspects) resume(name opName, now time.Duration) losses {
+	earlier := s[name]
+	delete(s, name)
 	return losses{count: earlier.count, at: now}
 }
 
-// barred is how much longer an ID is refused, if that is positive.
-func (s suspects) barred(id object.OpID, now time.Duration) time.Duration {
-	if l := s[id]; l.count > suspectAfter {
+// barred is how much longer an operation is refused, if that is positive.
+func (s suspects) barred(name opName, now time.Duration) time.Duration {
+	if l := s[name]; l.count > suspectAfter {
 		return l.at + barTime - now
 	}
 	return 0
 }
 
 func (s suspects) tick(now time.Duration) {
-	maps.DeleteFunc(s, func(_ object.OpID, l losses) bool { return now-l.at > suspectMemory })
+	maps.DeleteFunc(s, func(_ opName, l losses) bool { return now-l.at > suspectMemory })
 }

@@ -183,6 +183,9 @@ func (s *Stats) Call(key object.Key, from atlas.RegionID, user object.Caller, no
 	return weight > 0
 }
 
+// Worked is Ran for an operation that says nothing of where its objects belong.
+func (s *Stats) Worked(now time.Duration) { s.work.count(1, now) }
+
 // Ran records that an operation has run. Call has already counted its coming.
 func (s *Stats) Ran(op *object.Operation, succeeded bool, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
 	keys, user := op.Keys, op.UserCaller()

@@ -97,8 +97,12 @@ func (p *policy) AdmitWant(want *wire.Want) bool {
 }
 
 // decline turns down a want for a busy object if the operation had better run elsewhere than
-// at the taker, and reports whether it did. A lent object's home is never declined.
+// at the taker, and reports whether it did. A lent object's home is never declined,
+// and nor is a retiring shelf's successor, to which the operation would only be sent back.
 func (p *policy) decline(want *wire.Want) bool {
+	if p.Env.View.Successor(p.ID) == want.Taker {
+		return false
+	}
 	o := p.Object(want.Route.Key)
 	here := p.Hint(o)
 	if !want.TakerLoad.Seen && !p.anchors(here, want) || o.Home == want.Taker || here.Rate < access.Busy || p.strayed(want) ||

@@ -32,8 +32,12 @@ type Placement struct {
 // New returns the placement of one proxy.
 func New(router *locate.Router) *Placement { return &Placement{router: router} }
 
-// Dispatch sends a request to its origin's shelf.
+// Dispatch sends a request to its origin's shelf, or a read of one object to that.
 func (p *Placement) Dispatch(r *wire.OpRequest) bool {
+	if r.Op.ReadsOne() {
+		r.Route.Key = r.Op.Keys[0]
+		return true
+	}
 	exec.SetHost(r, p.router.ShelfOf(r.ReplyTo.Proxy))
 	return true
 }
