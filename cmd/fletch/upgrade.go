@@ -62,10 +62,7 @@ func awaitVersion(ctx context.Context, c *client.Client, version int) error {
 
 // describeUpgrade says where an upgrade stands, and what to do next.
 func describeUpgrade(s *client.Status) string {
-	next := s.RequiredVersion
-	if next == s.ClusterVersion {
-		next++
-	}
+	next := nextVersion(s)
 	var behind []string
 	for _, p := range s.Proxies {
 		if p.NewestVersion < next {
@@ -84,6 +81,20 @@ func describeUpgrade(s *client.Status) string {
 		return fmt.Sprintf("%s. %d of %d proxies support version %d. Not yet, or not heard: %s.", at, len(s.Proxies)-len(behind), len(s.Proxies), next, someOf(behind))
 	}
 	return fmt.Sprintf("%s. Every proxy supports version %d: `fletch raise-version %d` ends the upgrade, and the way back.", at, next, next)
+}
+
+// nextVersion is the one to which the cluster is rising, or else the newest that all upgraded proxies support.
+func nextVersion(s *client.Status) int {
+	if s.RequiredVersion > s.ClusterVersion {
+		return s.RequiredVersion
+	}
+	next := 0
+	for _, p := range s.Proxies {
+		if p.NewestVersion > s.ClusterVersion && (next == 0 || p.NewestVersion < next) {
+			next = p.NewestVersion
+		}
+	}
+	return max(next, s.ClusterVersion+1)
 }
 
 func someOf(names []string) string {

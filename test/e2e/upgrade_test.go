@@ -109,7 +109,7 @@ func (u *upgrade) play(t *testing.T, atTheEnd func()) {
 	eventually(t, func() error { return u.says("not heard: " + p.Name) })
 	u.types(u.new, raise, 1, "start or remove them first: "+p.Name)
 	u.startWith(u.new.program, p)
-	u.types(u.old, "status", 0, raise)
+	u.types(u.old, "status", 0, fmt.Sprint("raise-version ", u.old.Newest+1))
 	u.types(u.new, raise, 0, fmt.Sprintf("The cluster is at version %d.", u.new.Newest))
 	u.progress()
 
