@@ -2,10 +2,12 @@ package story_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -76,15 +78,19 @@ func TestACallFindsKeysElsewhereWhileItsShelfRetires(t *testing.T) {
 }
 
 func TestARetiringShelfGivesItsSuccessorEvenABusyObject(t *testing.T) {
-	duringASlowRetirement(t, func(s *story.Stage, order, stock object.Key) {
-		declined := story.Watch(s, func(l story.Sent[*wire.WantAck]) bool { return l.Message.Declined.Seen })
+	duringASlowRetirement(t, func(s *story.Stage, order, _ object.Key) {
 		for range 60 {
-			s.Read("osaka-1", order)
-			s.Advance(5 * time.Millisecond)
+			s.Get("osaka-1", order)
 		}
-		s.Succeeded(s.Do("seoul-2", orderCall(s, "pay", order, stock)))
-		if declined.Any() {
-			t.Errorf("%d wants were declined", len(declined.Seen))
+		retiring := slices.IndexFunc(s.Atlas().Shelves, func(shelf atlas.Shelf) bool { return shelf.State == atlas.Retiring })
+		successor, before := s.Atlas().Shelves[retiring].Successor, s.Moves(order)
+		s.Inject(s.Machine("seoul-2"), s.Holder(order), &wire.Want{
+			Route: wire.Route{Key: order}, Taker: successor, Age: wire.Age{ID: s.NewID(), Origin: s.Machine("seoul-2").ID()},
+			TakerLoad: wire.ObjectHint{Place: object.Place{Shelf: successor}, Seen: true},
+		})
+		s.Advance(500 * time.Millisecond)
+		if s.Moves(order) == before {
+			t.Error("the object has stayed")
 		}
 	})
 }
