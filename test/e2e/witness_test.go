@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -124,6 +125,44 @@ func TestRealRestoredProxiesStopWhenSuchAWitnessComesLate(t *testing.T) {
 		eventually(t, func() error { return c.saysOldDisks(t, p.Name) })
 		if value, err := c.glance(t, p.Name, key); err == nil {
 			t.Fatalf("%s still reads %s", p.Name, value)
+		}
+	}
+}
+
+// No proxy that the copies know is still a member, and none of their seeds.
+func TestRealProxiesThatHaveAllLeftFoundNoSecondClusterOnTheirCopies(t *testing.T) {
+	t.Parallel()
+	const key = "seat@osaka"
+	c, elders, _ := outgrow(t, key)
+	for _, region := range []string{"tokyo", "seoul"} {
+		_, err := c.Join(region)
+		check(t, err)
+	}
+	for _, p := range elders {
+		c.settle()
+		check(t, p.Leave(within(t)))
+		check(t, p.Wait(within(t)))
+	}
+	restoreAll(t, elders)
+	eventually(t, func() error {
+		if value, err := c.glance(t, "osaka-1", key); err == nil {
+			t.Fatalf("the seat is read as %s", value)
+		}
+		return c.saysOldDisks(t, "osaka-1")
+	})
+
+	// With a member among its seeds, each learns that it has been removed.
+	removed := regexp.MustCompile("has been removed|no longer in the cluster")
+	for _, p := range elders {
+		p.Kill()
+		p.Argv[slices.Index(p.Argv, "--join")+1] = c.Process("seoul-2").PeerAddr()
+	}
+	for _, p := range elders {
+		check(t, p.Start())
+	}
+	for _, p := range elders {
+		if err := p.Wait(within(t)); p.Running() || !removed.MatchString(p.LogTail()) {
+			t.Fatalf("%s has not learned of its removal: %v", p.Name, err)
 		}
 	}
 }
