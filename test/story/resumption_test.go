@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -38,4 +39,31 @@ func TestAForgottenAtlasDoesNotDisplaceTheOneThatWentOn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheAtlasLeapsThoughItsLeaderHasNotRestarted(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		forgotten, leader := s.Atlas().Version+1000, atlasLeaderOf(s)
+		restartAfter(s, 4*time.Second, slices.DeleteFunc(atlasVoters(s), func(m *sim.Machine) bool { return m == leader })...)
+		s.Advance(5 * time.Second)
+		s.MustSettle()
+		if s.Atlas().Version <= forgotten {
+			t.Fatalf("a forgotten atlas could displace version %d", s.Atlas().Version)
+		}
+		resumed := s.Atlas().Resumed
+		restartAfter(s, 6*time.Second, atlasLeaderOf(s))
+		s.MustSettle()
+		if s.Atlas().Resumed != resumed {
+			t.Error("an ordinary failover leaps too")
+		}
+	})
+}
+
+func atlasLeaderOf(s *story.Stage) *sim.Machine {
+	for _, m := range atlasVoters(s) {
+		if m.Running() && slices.ContainsFunc(m.Core().Stats().Groups, func(r node.ReplicaState) bool { return r.ID == 0 && r.Leader == m.ID() }) {
+			return m
+		}
+	}
+	return nil
 }

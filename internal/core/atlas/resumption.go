@@ -30,14 +30,31 @@ const (
 	versionsPerSecond = 256
 	// highestLeap leaves an eighth of a generation for ordinary versions. The seconds since 1970 reach it in 2089.
 	highestLeap = 7 << (generationShift - 3)
+	// earliestLeap is in 2001. A term that names an earlier time is a plain count.
+	earliestLeap object.Millis = 1e12
 )
 
 // Resume makes the leap, on an atlas that has just come from Edit.
 func (a *Atlas) Resume(wall object.Millis) {
 	from := a.Version - 1
-	dated := FirstOf(from.Generation()) + min(Version(max(wall, 0)/1000)*versionsPerSecond, highestLeap)
-	a.Version = max(a.Version, dated)
+	a.Version = max(a.Version, from.dated(wall))
 	a.Resumed = Resumption{From: from, In: a.Version, Proxies: len(a.Proxies), Shelves: len(a.Shelves)}
+}
+
+// leastTermLeap is more terms than ordinary elections use up between two versions.
+const leastTermLeap = 5
+
+// OwesLeap reports whether a leader must resume, and by which time at least, though it has known an earlier leader.
+// Unsure voters elect in the term of their wall clock's second, and later terms count on from that. So the term tells
+// any leader of the leap, whoever led in between, and whether or not its voters agree on the time.
+func (a *Atlas) OwesLeap(term uint64) (at object.Millis, owes bool) {
+	second := uint32(term) // the rest is the generation
+	at = object.Millis(second) * 1000
+	return at, at > earliestLeap && term >= a.Entry.Term+leastTermLeap && a.Version < a.Version.dated(at)
+}
+
+func (v Version) dated(wall object.Millis) Version {
+	return FirstOf(v.Generation()) + min(Version(max(wall, 0)/1000)*versionsPerSecond, highestLeap)
 }
 
 // Forgot reports whether another version is of a history that this atlas's voters had forgotten when they resumed.

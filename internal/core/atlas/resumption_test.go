@@ -19,3 +19,21 @@ func TestAnAtlasThatWentOnReplacesNoneWithForgottenProxiesOrShelves(t *testing.T
 		t.Error("numbers may get two meanings")
 	}
 }
+
+func TestALeapIsOwedOnlyAfterTheTermHasLeapt(t *testing.T) {
+	const leapt = 1_800_000_000
+	a := &Atlas{Version: FirstReplicated + 5}
+	for term, want := range map[uint64]bool{100: false, leapt: true, leapt + 2: true} {
+		if _, owes := a.OwesLeap(term); owes != want {
+			t.Errorf("in term %d a leap is owed: %v", term, owes)
+		}
+	}
+	a = a.Edit()
+	a.Resume(leapt * 1000)
+	a.Entry.Term = leapt
+	for term, want := range map[uint64]bool{leapt: false, leapt + 2: false, leapt + 60: true} {
+		if _, owes := a.OwesLeap(term); owes != want {
+			t.Errorf("in term %d another leap is owed: %v", term, owes)
+		}
+	}
+}
