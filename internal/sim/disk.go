@@ -149,6 +149,10 @@ func (p *process) sync() {
 // persist moves the first unsynced writes to the disk.
 func (p *process) persist(count int) {
 	for _, w := range p.unsynced[:count] {
+		if w.Marks != nil {
+			p.life.disk.marks = w.Marks.(wire.KnownMarks)
+			continue
+		}
 		p.life.disk.write(w)
 		p.cluster.checker.synced(p.life, w)
 		if w.Drop {

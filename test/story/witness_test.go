@@ -76,6 +76,10 @@ func (d doomedShelf) expectStopped() {
 	}
 }
 
+func reportsOn(report *atlas.Report, id object.ShelfID) bool {
+	return slices.ContainsFunc(report.Shelves, func(r atlas.ShelfReport) bool { return r.ID == id })
+}
+
 func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) {
 	for name, write := range map[string]func(d doomedShelf){
 		"its origin, next door": func(d doomedShelf) { d.MustPut(d.outsider("osaka").Name, d.key, "1") },
@@ -86,11 +90,16 @@ func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) 
 		},
 		"its origin, which has restarted since": func(d doomedShelf) {
 			origin := d.outsider("osaka")
-			story.Intercept(d.Stage, func(l story.Sent[*atlas.Report]) bool {
-				return l.From.Name == "osaka-2" && slices.ContainsFunc(l.Message.Shelves, func(r atlas.ShelfReport) bool { return r.ID == d.id })
-			})
+			story.Intercept(d.Stage, func(l story.Sent[*atlas.Report]) bool { return l.From.Name == "osaka-2" && reportsOn(l.Message, d.id) })
 			d.MustPut(origin.Name, d.key, "1")
 			d.Advance(1100 * time.Millisecond)
+			origin.Crash()
+			origin.Restart()
+		},
+		"its origin, which crashed as it answered": func(d doomedShelf) {
+			origin := d.outsider("osaka")
+			story.Intercept(d.Stage, func(l story.Sent[*atlas.Report]) bool { return l.From.Name == "osaka-2" && reportsOn(l.Message, d.id) })
+			d.MustPut(origin.Name, d.key, "1")
 			origin.Crash()
 			origin.Restart()
 		},

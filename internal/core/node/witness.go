@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// saveMarksEvery is how much of what a witness has heard a crash can take from it.
-	saveMarksEvery = time.Second
 	// marksPerPong is how many marks the atlas's leader passes on with each pong.
 	marksPerPong = 8
 	// excusedGrace is how long an inquiry waits for proxies that it does not need. They may only have lost touch with the atlas's leader.
@@ -28,7 +26,7 @@ const (
 //
 // Every message that tells of a commit carries a mark: an answer, a parcel, the news that one was taken, and each
 // atlas. So whoever knows of a write has its mark. Leaders also report theirs to the atlas's leader, whose pongs
-// spread them to all. No operation waits for any of that, or for the table to reach the disk.
+// spread them to all. An answer waits for its mark to reach the disk: see markSaver.
 //
 // An inquiry waits for every proxy, since any may be the only witness. It excuses one that the atlas called silent
 // before the group's leader reported a mark. That proxy served no client by then, so the mark covers all that it knows.
@@ -38,9 +36,8 @@ type witness struct {
 	env      *env.Env
 	replicas *replicaSet
 
-	known   wire.KnownMarks // by shelf, and only of those that the atlas has
-	unsaved bool
-	savedAt time.Duration
+	known wire.KnownMarks // by shelf, and only of those that the atlas has
+	saver markSaver
 
 	wanted   map[replica.GroupID]inquiry
 	answered map[object.ProxyID]time.Duration // the stamp of each one's latest answer
@@ -52,9 +49,9 @@ type witness struct {
 type inquiry struct{ since, renewedAt time.Duration }
 
 func newWitness(e *env.Env, replicas *replicaSet, saved wire.KnownMarks) *witness {
-	w := &witness{env: e, replicas: replicas, wanted: map[replica.GroupID]inquiry{}, answered: map[object.ProxyID]time.Duration{}}
+	w := &witness{env: e, replicas: replicas, saver: newMarkSaver(), wanted: map[replica.GroupID]inquiry{}, answered: map[object.ProxyID]time.Duration{}}
 	w.noteAll(saved)
-	w.unsaved = false
+	clear(w.saver.changed)
 	return w
 }
 
@@ -72,11 +69,11 @@ func (w *witness) note(heard wire.KnownMark) {
 	known := &w.known[id]
 	if heard.Mark.Compare(known.Mark) > 0 {
 		known.Mark = heard.Mark
-		w.unsaved = true
+		w.saver.change(id)
 	}
 	if heard.Atlas > known.Atlas {
 		known.Atlas = heard.Atlas
-		w.unsaved = true
+		w.saver.change(id)
 	}
 }
 
@@ -98,6 +95,7 @@ func (w *witness) hear(m wire.Message) {
 	default:
 		if mark, _ := wire.MarkOf(m); mark != nil {
 			w.note(wire.KnownMark{Mark: *mark})
+			w.saver.hurry(mark.Shelf)
 		}
 	}
 }
@@ -230,21 +228,26 @@ func (w *witness) ask(pause time.Duration) {
 	}
 }
 
-// toSave returns the table if it is time to store that, and otherwise nil.
-func (w *witness) toSave() wire.KnownMarks {
-	if !w.inUse() || w.env.Now-w.savedAt < saveMarksEvery {
-		return nil
-	}
-	w.savedAt = w.env.Now
+// noteReplicas takes the marks of this proxy's own replicas, which outlast those.
+func (w *witness) noteReplicas() {
 	for _, s := range w.replicas.shelves {
-		w.note(wire.KnownMark{Mark: s.group.Committed()}) // it outlasts the replica
+		w.note(wire.KnownMark{Mark: w.committed(s.id)})
 	}
-	if !w.unsaved {
-		return nil
+}
+
+// holds takes an answer that must wait for its mark to be on disk.
+func (w *witness) holds(a *wire.Answer) bool { return w.inUse() && w.saver.holds(a) }
+
+// save adds the table to the round's writes, if it is due.
+func (w *witness) save() {
+	if w.inUse() {
+		w.saver.endRound(w.env.Now, w.write)
 	}
-	w.unsaved = false
-	return slices.DeleteFunc(slices.Clone(w.known), func(known wire.KnownMark) bool {
+}
+
+func (w *witness) write() (serial uint64) {
+	return w.replicas.host.WriteMarks(slices.DeleteFunc(slices.Clone(w.known), func(known wire.KnownMark) bool {
 		s := w.env.View.Shelf(known.Mark.Shelf)
 		return known.Mark.Index == 0 || s != nil && s.Ended()
-	})
+	}))
 }

@@ -36,7 +36,7 @@ func TestMarksOutlastARestart(t *testing.T) {
 	fs := vfs.NewMem()
 	d := start(t, Config{FS: fs})
 	marks := wire.KnownMarks{{Mark: object.Mark{Shelf: 2, Term: 3, Index: 4}, Atlas: 5}}
-	d.CacheMarks(marks)
+	check(t, d.write(replica.Write{Marks: marks}))
 	d.close(t)
 	store, contents, err := Open(Config{Dir: "/data", FS: fs})
 	check(t, err)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // errClosing ends a checkpoint that nobody needs any more.
@@ -18,7 +17,6 @@ type pendingWork struct {
 	garbage     []fileID
 	atlas       *atlas.Atlas
 	atlasSaved  func()
-	marks       wire.KnownMarks
 }
 
 // checkpoint is a snapshot on its way to the disk.
@@ -57,7 +55,7 @@ func (s *Store) discard(files []fileID) {
 
 func (s *Store) runCheckpointer() {
 	for s.sleep(s.newWork) {
-		err := errors.Join(s.writeCachedAtlas(), s.writeCachedMarks(), s.deleteGarbage(), s.saveCheckpoint())
+		err := errors.Join(s.writeCachedAtlas(), s.deleteGarbage(), s.saveCheckpoint())
 		if err != nil {
 			s.fail(err)
 			return
@@ -78,19 +76,6 @@ func (s *Store) writeCachedAtlas() error {
 	}
 	saved()
 	return nil
-}
-
-func (s *Store) writeCachedMarks() error {
-	s.mu.Lock()
-	marks := s.pendingWork.marks
-	s.pendingWork.marks = nil
-	s.mu.Unlock()
-	if marks == nil {
-		return nil
-	}
-	batch := s.begin(s.db.NewBatch())
-	set(batch, marksKey, encode(nil, marks))
-	return errors.Join(s.sync(batch), batch.Close())
 }
 
 func (s *Store) deleteGarbage() error {

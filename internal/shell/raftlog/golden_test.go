@@ -33,8 +33,7 @@ func TestGoldenDisk(t *testing.T) {
 		if s.Version >= wire.MarksSince {
 			marks := make(wire.KnownMarks, 1)
 			s.Fill(&marks[0])
-			d.pendingWork.marks = marks
-			check(t, d.writeCachedMarks())
+			check(t, d.write(replica.Write{Marks: marks}))
 		}
 		// A higher one would upgrade the files at once, and so close the way back.
 		s.Line("Pebble's format: %v", d.db.FormatMajorVersion())

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// saveMarksEvery is for marks that came by gossip, on which nothing here rests.
+	saveMarksEvery = time.Second
+	// maxHeldAnswers is as many as a proxy has requests under way. Any more count as lost messages.
+	maxHeldAnswers = 16384
+)
+
+// markSaver keeps a crash from taking a witness's memory. It decides when the table of marks is written, and
+// holds each answer until its mark is on disk. So no client is told of a commit that its proxy can forget.
+//
+// Invariants:
+//   - A shelf's mark is on disk unless the shelf is in changed or in syncing.
+//   - held is in the order of its serials, and those without one are last.
+type markSaver struct {
+	changed map[object.ShelfID]struct{}
+	syncing map[object.ShelfID]uint64 // the serial of the write
+	held    []heldAnswer
+	urgent  bool // the table must be written in this round
+
+	savedAt time.Duration
+	serial  uint64 // of the last write of the table
+}
+
+// heldAnswer waits for a write, whose serial is 0 until the round ends.
+type heldAnswer struct {
+	*wire.Answer
+	serial uint64
+}
+
+func newMarkSaver() markSaver {
+	return markSaver{changed: map[object.ShelfID]struct{}{}, syncing: map[object.ShelfID]uint64{}}
+}
+
+func (s *markSaver) change(id object.ShelfID) { s.changed[id] = struct{}{} }
+
+// hurry has a shelf's mark written in this round, and reports whether there is anything to write.
+func (s *markSaver) hurry(id object.ShelfID) bool {
+	_, changed := s.changed[id]
+	s.urgent = s.urgent || changed
+	return changed
+}
+
+// holds takes an answer whose mark has been noted, unless that is on disk.
+func (s *markSaver) holds(a *wire.Answer) bool {
+	if a.Mark.Index == 0 || !s.hurry(a.Mark.Shelf) && s.syncing[a.Mark.Shelf] == 0 {
+		return false
+	}
+	if len(s.held) < maxHeldAnswers {
+		s.held = append(s.held, heldAnswer{Answer: a})
+	}
+	return true
+}
+
+// endRound calls write if the table is due. That returns the serial of its write.
+func (s *markSaver) endRound(now time.Duration, write func() uint64) {
+	if s.urgent || len(s.changed) > 0 && now-s.savedAt >= saveMarksEvery {
+		s.serial, s.savedAt, s.urgent = write(), now, false
+		for id := range s.changed {
+			s.syncing[id] = s.serial
+		}
+		clear(s.changed)
+	}
+	for i := len(s.held) - 1; i >= 0 && s.held[i].serial == 0; i-- {
+		s.held[i].serial = s.serial
+	}
+}
+
+// synced releases the answers that waited for the writes up to serial.
+func (s *markSaver) synced(serial uint64, release func(*wire.Answer)) {
+	for id, awaited := range s.syncing {
+		if awaited <= serial {
+			delete(s.syncing, id)
+		}
+	}
+	for len(s.held) > 0 && s.held[0].serial != 0 && s.held[0].serial <= serial {
+		next := s.held[0].Answer
+		s.held[0] = heldAnswer{}
+		s.held = s.held[1:]
+		release(next)
+	}
+}
