@@ -76,8 +76,11 @@ func (d doomedShelf) expectStopped() {
 	}
 }
 
-func reportsOn(report *atlas.Report, id object.ShelfID) bool {
-	return slices.ContainsFunc(report.Shelves, func(r atlas.ShelfReport) bool { return r.ID == id })
+// reportsOn picks the reports by which the atlas's leader would become a witness of the doomed shelf.
+func reportsOn(id object.ShelfID) func(story.Sent[*atlas.Report]) bool {
+	return func(l story.Sent[*atlas.Report]) bool {
+		return l.From.Name == "osaka-2" && slices.ContainsFunc(l.Message.Shelves, func(r atlas.ShelfReport) bool { return r.ID == id })
+	}
 }
 
 func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) {
@@ -90,7 +93,7 @@ func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) 
 		},
 		"its origin, which has restarted since": func(d doomedShelf) {
 			origin := d.outsider("osaka")
-			story.Intercept(d.Stage, func(l story.Sent[*atlas.Report]) bool { return l.From.Name == "osaka-2" && reportsOn(l.Message, d.id) })
+			story.Intercept(d.Stage, reportsOn(d.id))
 			d.MustPut(origin.Name, d.key, "1")
 			d.Advance(1100 * time.Millisecond)
 			origin.Crash()
@@ -98,7 +101,7 @@ func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) 
 		},
 		"its origin, which crashed as it answered": func(d doomedShelf) {
 			origin := d.outsider("osaka")
-			story.Intercept(d.Stage, func(l story.Sent[*atlas.Report]) bool { return l.From.Name == "osaka-2" && reportsOn(l.Message, d.id) })
+			story.Intercept(d.Stage, reportsOn(d.id))
 			d.MustPut(origin.Name, d.key, "1")
 			origin.Crash()
 			origin.Restart()

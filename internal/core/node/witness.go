@@ -38,6 +38,8 @@ type witness struct {
 
 	known wire.KnownMarks // by shelf, and only of those that the atlas has
 	saver markSaver
+	// spokeAfter has, for each shelf, the ID of the last request that this proxy had sent when it last answered an inquiry.
+	spokeAfter map[object.ShelfID]uint64
 
 	wanted   map[replica.GroupID]inquiry
 	answered map[object.ProxyID]time.Duration // the stamp of each one's latest answer
@@ -49,7 +51,10 @@ type witness struct {
 type inquiry struct{ since, renewedAt time.Duration }
 
 func newWitness(e *env.Env, replicas *replicaSet, saved wire.KnownMarks) *witness {
-	w := &witness{env: e, replicas: replicas, saver: newMarkSaver(), wanted: map[replica.GroupID]inquiry{}, answered: map[object.ProxyID]time.Duration{}}
+	w := &witness{
+		env: e, replicas: replicas, saver: newMarkSaver(), spokeAfter: map[object.ShelfID]uint64{},
+		wanted: map[replica.GroupID]inquiry{}, answered: map[object.ProxyID]time.Duration{},
+	}
 	w.noteAll(saved)
 	clear(w.saver.changed)
 	return w
@@ -170,15 +175,21 @@ func (w *witness) unheardSince(since time.Duration) (unheard []*atlas.Proxy) {
 	return unheard
 }
 
-func (w *witness) onRequest(from object.ProxyID, m *wire.MarksRequest) {
+func (w *witness) onRequest(from object.ProxyID, m *wire.MarksRequest, lastRequestID uint64) {
 	answer := &wire.Marks{Stamp: m.Stamp, Run: m.Run}
 	for _, id := range m.Shelves {
+		w.spokeAfter[id] = lastRequestID
 		w.note(wire.KnownMark{Mark: w.committed(id)})
 		if known := w.of(id); known.Mark.Index != 0 {
 			answer.Known = append(answer.Known, known)
 		}
 	}
 	w.env.Send(from, answer)
+}
+
+// doubts reports whether an answer may have been on its way during an inquiry. The voters may have gone on without its commit.
+func (w *witness) doubts(a *wire.Answer) bool {
+	return a.Mark.Index != 0 && a.RequestID <= w.spokeAfter[a.Mark.Shelf] && !a.Outcome.Status.Refused()
 }
 
 func (w *witness) onMarks(from object.ProxyID, m *wire.Marks) {
@@ -221,8 +232,11 @@ func (w *witness) ask(pause time.Duration) {
 	if since <= w.askedFor && now-w.askedAt < fanout.Pause(len(unheard), w.askedAt-since) {
 		return
 	}
-	w.askedAt, w.askedFor = now, since
 	request := &wire.MarksRequest{Stamp: now, Run: w.env.Run, Shelves: w.replicas.where(func(*replica.Group) bool { return true })}
+	if since > w.askedFor {
+		w.env.Send(w.env.Self, request) // it is a witness too, and may have answers on their way
+	}
+	w.askedAt, w.askedFor = now, since
 	for _, p := range unheard {
 		w.env.Send(p.ID, request)
 	}

@@ -1,0 +1,58 @@
+package story_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+func TestAShelfWhoseDisksAllWentBackStopsAtVersion1(t *testing.T) {
+	if knownbug.Fails(t, 1192, `though 1 was acknowledged`) {
+		return
+	}
+	story.RunAt(t, 1, func(s *story.Stage) {
+		d := doom(s)
+		s.MustPut(d.outsider("osaka").Name, d.key, "1")
+		d.restore()
+		expectNeverStale(s, "osaka-1", d.key, 15*time.Second)
+	})
+}
+
+func TestAnAnswerThatArrivesAfterTheInquiryConfirmsNothing(t *testing.T) {
+	deliverAfterTheInquiry[*wire.Answer](t, "osaka")
+}
+
+func TestAParcelThatArrivesAfterTheInquiryConfirmsNothing(t *testing.T) {
+	if knownbug.Fails(t, 1193, `rests on an entry that all voters have forgotten`) {
+		return
+	}
+	deliverAfterTheInquiry[*wire.Parcel](t, "frankfurt", story.Pull)
+}
+
+// deliverAfterTheInquiry holds up a shelf's message to the origin of a write, until that has spoken as a witness.
+func deliverAfterTheInquiry[M wire.Message](t *testing.T, region string, settings ...story.Setting) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		origin := d.outsider(region)
+		story.Intercept(s, reportsOn(d.id))
+		late := story.Intercept(s, func(l story.Sent[M]) bool { return l.To == origin })
+		write := s.Submit(origin.Name, s.WriteOp(d.key, "1"))
+		s.Await("the message is on its way", func() bool { return len(late.Seen) > 0 })
+		denied := story.Watch(s, func(l story.Sent[*wire.Marks]) bool { return l.From == origin && slices.Contains(d.voters, l.To) })
+		d.restore()
+		s.Await("the origin has been asked", func() bool { return len(denied.Seen) > 0 })
+		// The voters would now go on, but the checker allows no second history.
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == replica.GroupID(d.id) })
+		s.Inject(late.Seen[0].From, origin, late.Seen[0].Message)
+		s.Advance(time.Second)
+		if write.Answered && write.Outcome.Status == object.Succeeded {
+			t.Fatal("it confirms a write that rests on an entry that all voters have forgotten")
+		}
+	}, settings...)
+}
