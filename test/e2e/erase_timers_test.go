@@ -18,12 +18,24 @@ def hold(objects, seconds, ctx):
 def expire(objects, args):
     cart, block = objects
     block.value = cart.value and "free" or reject("no such cart")
+
+def reserve(objects, seconds, ctx):
+    cart, block = objects
+    cart.value, block.value = "one seat", "held"
+    ctx.later(seconds, "seats.release", write = [block.key], read = [cart.key])
+
+def release(objects, args):
+    expire([objects[1], objects[0]], args)
 `))
 	admin := c.admin()
 	admin.types("call seats.hold -w cart/1 -w block/1 --args 5", 0, "")
 	admin.types("erase cart/1", 0, "deleted")
 	admin.types("get block/1", 0, "free")
 	admin.types("get cart/1", 1, "")
+
+	admin.types("call seats.reserve -w cart/3 -w block/3 --args 5", 0, "") // its timer only reads the cart
+	admin.types("erase cart/3", 0, "deleted")
+	admin.types("get block/3", 0, "free")
 
 	admin.types("put customer/2 1", 0, "")
 	admin.types("call seats.hold -w cart/2 -w block/2 --args 86400", 0, "")

@@ -106,9 +106,11 @@ func (s *Server) dismissRevoked(done <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
-		if current := s.backend.Atlas(); current != seen {
+		if current := s.backend.Atlas(); current != seen && s.conns.Dismiss(s.auth.Revoked) {
+			ticker.Reset(dismissEvery / 2)
+		} else {
 			seen = current
-			s.conns.Dismiss(s.auth.Revoked)
+			ticker.Reset(dismissEvery)
 		}
 	}
 }

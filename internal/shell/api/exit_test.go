@@ -94,6 +94,17 @@ func TestARevokedTokensConnectionDoesNotOutlastASlowQuestion(t *testing.T) {
 	}
 }
 
+func TestARevokedTokensConnectionDoesNotWaitForASlowBody(t *testing.T) {
+	h := start(t, Config{Limits: Limits{Read: time.Hour}})
+	_, leaked := h.mint(client.TokenSpec{Name: "leaked", Scopes: []string{"write"}})
+	rest := " HTTP/1.1\r\nHost: x\r\n" + leaked + "\r\n"
+	w := h.dial(t).say("GET /v1/caller" + rest + "\r\n")
+	h.expect(w.reply(), http.StatusOK, "")
+	w.say("PUT /v1/objects/k" + rest + "Content-Length: 100\r\n\r\n1")
+	h.forgetToken("leaked")
+	w.expectClosed()
+}
+
 func TestAUserIsNotToldTheHolderWithHerTiming(t *testing.T) {
 	h := start(t, Config{})
 	timing := h.send("GET /v1/objects/public/a", "", h.login(0, 0).as("ann"), "Fletch-Timing: 1").Header.Get("Server-Timing")
@@ -109,6 +120,16 @@ func TestASecretInPlaceOfANameIsRefusedAndNotLogged(t *testing.T) {
 		h.expect(h.send(strings.Replace(line, "S", secret, 1), ""), http.StatusBadRequest, "a token's secret")
 	}
 	h.expect(h.send("POST /v1/tokens", `{"scopes":["read"],"name":"`+secret+`"}`), http.StatusBadRequest, "a token's secret")
+	if strings.Contains(h.log.String(), secret) {
+		t.Error("the log has the secret")
+	}
+}
+
+func TestAKeyWithASecretInItIsErasedAndNotLogged(t *testing.T) {
+	h := start(t, Config{})
+	h.edit(func(a *atlas.Atlas) { a.Format.InUse = atlas.FeedsSince })
+	secret, _ := h.mint(client.TokenSpec{Name: "shop", Scopes: []string{"read"}})
+	h.expect(h.send("POST /v1/erasures", `{"key":"issued/`+secret+`","through_version":2}`), http.StatusOK, "")
 	if strings.Contains(h.log.String(), secret) {
 		t.Error("the log has the secret")
 	}

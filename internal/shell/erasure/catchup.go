@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -126,15 +127,18 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 		}
 	}
 	l := s.ledger.Load()
-	mask := l.mask
+	mask, doubtful := l.mask, changefeed.Mask{}
 	if cut := page.Cursor.Snapshot; page.Snapshot {
 		if cut.Cut < l.Forgotten {
 			return changefeed.ErrExpired
 		}
-		mask = l.maskOfCut(cut.Cut)
+		mask, doubtful = l.maskOfCut(cut.Cut), l.doubtfulInCut(cut.Cut)
 	}
 	for i, records := range page.Records {
 		page.Records[i] = mask.Apply(records)
+		if !bytes.Equal(doubtful.Apply(page.Records[i]), page.Records[i]) {
+			return changefeed.ErrExpired
+		}
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 const (
@@ -28,6 +29,7 @@ type cluster struct {
 	t       *testing.T
 	atlas   *atlas.Atlas
 	now     object.Millis
+	through object.Version // of the next erasures
 	proxies []*proxy
 }
 
@@ -48,7 +50,7 @@ func (p *proxy) Remnants() ([]node.Remnants, bool) {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, now: 1e12, atlas: &atlas.Atlas{Version: 1, Settings: atlas.Settings{Receipts: time.Duration(kept) * time.Millisecond}}}
+	c := &cluster{t: t, now: 1e12, through: 6, atlas: &atlas.Atlas{Version: 1, Settings: atlas.Settings{Receipts: time.Duration(kept) * time.Millisecond}}}
 	for i := range 3 {
 		c.atlas.Proxies = append(c.atlas.Proxies, atlas.Proxy{ID: object.ProxyID(i + 1), State: atlas.Up})
 		c.proxies = append(c.proxies, &proxy{cluster: c, state: shelf.New(1), file: filepath.Join(t.TempDir(), "erasures")})
@@ -84,7 +86,7 @@ func (c *cluster) do(command atlas.Command) atlas.Version {
 
 // begin has every proxy take its first look at a new erasure.
 func (c *cluster) begin(key object.Key) atlas.Version {
-	id := c.do(atlas.Command{Erase: &atlas.Erasure{Key: key, Through: 6}})
+	id := c.do(atlas.Command{Erase: &atlas.Erasure{Key: key, Through: c.through}})
 	c.look()
 	return id
 }
@@ -176,6 +178,32 @@ func TestAnErasureThatHasEndedHidesNoLaterValue(t *testing.T) {
 	}
 }
 
+// Once feeds have dropped a key's delete, nobody knows its version.
+func TestASnapshotExpiresRatherThanShowWhatMayBeErased(t *testing.T) {
+	c := newCluster(t)
+	c.through = 0
+	c.erase("k")
+	if _, err := shows(t.Context(), c.proxies[0].service, "k"); !errors.Is(err, changefeed.ErrExpired) {
+		t.Errorf("the page with the key ends with %v", err)
+	}
+	if shown, err := shows(t.Context(), c.proxies[0].service, "other"); !shown {
+		t.Errorf("another page ends with %v", err)
+	}
+}
+
+func TestAnOldDiskBringsBackNoValueWhoseDeleteFeedsHadDropped(t *testing.T) {
+	if knownbug.Fails(t, 1224, `still has the value`) {
+		return
+	}
+	c := newCluster(t)
+	record, _ := (&changefeed.Record{At: c.now - day, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
+	c.through = 0
+	c.erase("k")
+	if bytes.Contains(c.proxies[0].service.Mask(record), []byte(secret)) {
+		t.Error("a change from a day before the erasure still has the value")
+	}
+}
+
 func TestADiskCatchesUpOnErasuresBeforeItsProxyMakesAPage(t *testing.T) {
 	for name, spoil := range map[string]func(old, newest []byte) []byte{
 		"an old copy": func(old, _ []byte) []byte { return old },
@@ -262,6 +290,15 @@ func TestAnErasureWaitsForTheReceiptsFromBeforeItWhateverTheirDates(t *testing.T
 		c.proxies[0].hold(c.now) // one that has run since
 		c.expectReady(id, id, id)
 	}
+}
+
+func TestAnErasureWaitsForAReceiptThatArrivesIfItMayHaveRunBefore(t *testing.T) {
+	c := newCluster(t)
+	id := c.begin("k")
+	c.proxies[0].hold(c.now + object.MaxLead)
+	c.proxies[1].hold(c.now + object.MaxLead + 1000)
+	c.now += kept
+	c.expectReady(0, id, id)
 }
 
 func TestAnErasureWaitsForAReceiptOfTheFutureThatHasMoved(t *testing.T) {

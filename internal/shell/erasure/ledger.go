@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"hash/crc32"
+	"math"
 	"slices"
 	"sort"
 
@@ -80,6 +81,18 @@ func (l *ledger) maskOfCut(cut atlas.Version) changefeed.Mask {
 		}
 	}
 	return changefeed.NewMask(erasuresOf(since))
+}
+
+// doubtfulInCut covers every version of the keys that were erased after a cut. An erasure's version is too low if feeds had
+// dropped the key's delete. So an object that it does not cover may have an erased value or a later one, and can be neither shown nor hidden.
+func (l *ledger) doubtfulInCut(cut atlas.Version) changefeed.Mask {
+	var since []atlas.Erasure
+	for _, e := range l.Entries {
+		if e.ID >= cut {
+			since = append(since, atlas.Erasure{Key: e.Key, Through: math.MaxUint64})
+		}
+	}
+	return changefeed.NewMask(since)
 }
 
 // ledgerFile has a checksum, since a wrong digit would hide values that nobody has erased.

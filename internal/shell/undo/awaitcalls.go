@@ -12,7 +12,7 @@ import (
 // LongestWaitForCalls covers a hold, and then the time to pay for it.
 const LongestWaitForCalls = 30 * time.Minute
 
-// AwaitCalls returns once no pending follow-up would write a key. Such a call needs the value for what it owes to
+// AwaitCalls returns once no pending follow-up would read or write a key. Such a call needs the value for what it owes to
 // other objects: only a cart says which seats its timer must give back. It fails at once if one is due after the deadline.
 func AwaitCalls(ctx context.Context, c *client.Client, key string, deadline time.Time, note func(string)) error {
 	for told := ""; ; {
@@ -34,7 +34,7 @@ func AwaitCalls(ctx context.Context, c *client.Client, key string, deadline time
 	}
 }
 
-// lastCallOn describes the last of the pending calls that would write a key, or why there may be one. It returns "" if there is none.
+// lastCallOn describes the last of the pending calls that would read or write a key, or why there may be one. It returns "" if there is none.
 func lastCallOn(ctx context.Context, c *client.Client, key string) (obstacle string, due time.Time, err error) {
 	if o, err := c.Get(ctx, key); err != nil || o.Version == 0 { // no call can need a value that is gone already
 		return "", due, err
@@ -48,7 +48,7 @@ func lastCallOn(ctx context.Context, c *client.Client, key string) (obstacle str
 			obstacle = fmt.Sprintf("the shelves %v do not say whether they have calls for %s", page.Unanswered, key)
 		}
 		for _, f := range page.FollowUps {
-			if slices.Contains(f.Write, key) && f.Due.After(due) {
+			if slices.Contains(slices.Concat(f.Write, f.Read), key) && f.Due.After(due) {
 				obstacle, due = fmt.Sprintf("a call of %s on %s is due at %s", f.Procedure, key, f.Due.Format(time.RFC3339)), f.Due
 			}
 		}

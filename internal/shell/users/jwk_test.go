@@ -149,8 +149,11 @@ func TestAnyDocumentOfKeysEndsThoseThatItLacks(t *testing.T) {
 	} {
 		cluster := newCluster(t, 1<<20, k)
 		identity := cluster.expect(name+": before", token(k, nil), "")
-		if result := cluster.fetchDocument(c.document); cluster.Vouches(identity) == c.ends {
-			t.Errorf("%s: the fetch counts as %q, and the known key holds: %v", name, result, c.ends)
+		if result := cluster.fetchDocument(c.document); cluster.Vouches(identity) == c.ends || (result == "failed") == strings.HasSuffix(name, "key by itself") {
+			t.Errorf("%s: the fetch counts as %q, and the known key holds: %v", name, result, cluster.Vouches(identity))
+		}
+		if !c.ends {
+			cluster.expect(name+": after", token(k, nil), "")
 		}
 	}
 }

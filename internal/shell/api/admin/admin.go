@@ -54,9 +54,13 @@ func New(c Config) *Handlers {
 	}
 }
 
+func (s *Handlers) hasSecret(text string) bool {
+	return pki.HasSecret(text) || s.auth.FindToken(sha256.Sum256([]byte(text))) != nil
+}
+
 // command changes the atlas. verb and subject are for the log.
 func (s *Handlers) command(x *Request, c atlas.Command, verb, subject string) (node.CommandResult, *problem.Problem) {
-	if pki.HasSecret(subject) || s.auth.FindToken(sha256.Sum256([]byte(subject))) != nil { // it would reach the log
+	if s.hasSecret(subject) { // it would reach the log
 		return node.CommandResult{}, problem.Invalid.Because("that is a token's secret; give its name")
 	}
 	x.Act = Act{verb, subject}

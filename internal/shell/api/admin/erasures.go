@@ -18,7 +18,11 @@ func (s *Handlers) Erase(x *Request) *problem.Problem {
 	if err != nil || spec.ID != 0 {
 		return problem.Invalid.Because("an erasure has a valid key, and through_version")
 	}
-	result, p := s.command(x, atlas.Command{Erase: &atlas.Erasure{Key: key, Through: object.Version(spec.ThroughVersion)}}, "erase", spec.Key)
+	subject := spec.Key
+	if s.hasSecret(subject) { // a key may have any shape, and must still be erased
+		subject = "a key with a token's secret"
+	}
+	result, p := s.command(x, atlas.Command{Erase: &atlas.Erasure{Key: key, Through: object.Version(spec.ThroughVersion)}}, "erase", subject)
 	if p != nil {
 		return p
 	}

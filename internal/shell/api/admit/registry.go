@@ -175,14 +175,18 @@ func (r *Registry) CloseIdle() int {
 func (r *Registry) CloseAll() { r.sweep(Anything) }
 
 // Dismiss ends the connections whose latest token has been revoked. A request under way gets its answer first, unless it only asks a question.
-func (r *Registry) Dismiss(revoked func(Credential) bool) {
+// It reports whether any is left. The next call ends those that are then waiting for their clients.
+func (r *Registry) Dismiss(revoked func(Credential) bool) (left bool) {
 	r.sweep(func(c *Connection) bool {
 		if c.place.class == Anonymous || !revoked(c.place.shown) {
 			return false
 		}
-		c.Dismissed.Store(true)
-		return c.condemnIfIdle() || c.Asking.Load() && c.condemnUnlessRunning()
+		stalls := c.Dismissed.Swap(true) && c.Socket.inCall.Load()
+		ends := c.condemnIfIdle() || (c.Asking.Load() || stalls) && c.condemnUnlessRunning()
+		left = left || !ends
+		return ends
 	})
+	return left
 }
 
 func (r *Registry) sweep(chosen func(*Connection) bool) int {

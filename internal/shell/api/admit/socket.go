@@ -16,6 +16,7 @@ type Socket struct {
 	net.Conn
 	Account
 	closing  atomic.Bool
+	inCall   atomic.Bool // during a read or a write, which the client can draw out
 	first    [1]byte
 	held     bool
 	received int
@@ -64,7 +65,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return 1, nil
 	}
 	s.Rest()
+	s.inCall.Store(true)
 	n, err := s.Conn.Read(p[:min(len(p), longestRead)])
+	s.inCall.Store(false)
 	s.Swallowed += n
 	if err != nil {
 		return n, err
@@ -88,6 +91,8 @@ func (s *Socket) Write(p []byte) (int, error) {
 		defer s.chargeForWrite(time.Now())
 	}
 	s.Rest()
+	s.inCall.Store(true)
+	defer s.inCall.Store(false)
 	if s.Patience == 0 {
 		return s.Conn.Write(p)
 	}
