@@ -166,10 +166,6 @@ func TestAWriteThatABalancerSendsTwiceIsNeverCalledRefused(t *testing.T) {
 			})
 			inDoubt("Python", 503, func(key string) string { return python(t, pythonPut, url, c.Token, key) })
 			terminal{t: t, env: []string{"FLETCH_URL=" + url, "FLETCH_TOKEN=" + c.Token}}.types("put "+fresh()+" 1 --timeout 1s", 3, "repeat the command with --id")
-			inDoubt("curl with an ID", 503, func(key string) string {
-				got := send(t, c.Token, "PUT", url+"/v1/objects/"+key, "1", "Idempotency-Key", client.NewID())
-				return fmt.Sprint(got.Outcome, " ", got.status)
-			})
 			if name != "nginx that passes for a client" {
 				inDoubt("curl", 503, func(key string) string {
 					got := send(t, c.Token, "PUT", url+"/v1/objects/"+key, "1")

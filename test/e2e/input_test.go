@@ -56,7 +56,7 @@ def crash(objects, args):
 		if bad.status == http.StatusConflict {
 			outcome = "rejected"
 		}
-		got := send(t, c.Token, bad.method, c.Process("tokyo-2").URL+bad.path, bad.body, "Idempotency-Key", bad.id, "Fletch-No-Resend", hostOf(c.Process("tokyo-2").URL))
+		got := send(t, c.Token, bad.method, c.Process("tokyo-2").URL+bad.path, bad.body, "Idempotency-Key", bad.id)
 		if got.status != bad.status || got.Outcome != outcome || got.Detail == "" {
 			t.Errorf("%s: got %+v, want %d and %s", bad.name, got, bad.status, outcome)
 		}

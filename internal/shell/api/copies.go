@@ -23,13 +23,13 @@ import (
 // "refused" is given to a write only if one of these holds, and otherwise it is "unknown", with the same status and code:
 //
 //   - Every copy meets the same refusal, since it is for the request's own bytes. SureFor is then "*".
-//   - There is no other copy, since the request shows no sign of anything in between, and its sender or a balancer
-//     says in Fletch-No-Resend that it resends nothing, unless after a 503. SureFor is then the address that the sender has dialled.
-//   - It names this very proxy as its host, and comes from one of Fletch's clients. A server in between can hide itself from a proxy
-//     by rewriting Host, but not from such a client, which compares SureFor with the address that it has dialled.
+//   - There is no other copy, since the request shows no sign of anything in between: it names this very proxy as
+//     its host, or a balancer says in Fletch-No-Resend that it resends nothing, unless after a 503. SureFor is then the address that
+//     the sender seems to have dialled. A server in between can hide itself from a proxy by rewriting Host, but not
+//     from the client, which compares that address with its own.
 //
-// A rejection is final for its ID, so all copies share it. But copies without an ID are different operations, and the first may be what
-// the second is rejected for. Their Host is believed: a hidden server could run them twice anyhow, and "unknown" would leave no safe retry.
+// A rejection is final for its ID, so all copies share it. But copies without an ID are different
+// operations, and the first may be what the second is rejected for.
 
 // anyAddress, as a problem's SureFor, says that its outcome is true however the request came.
 const anyAddress = "*"
@@ -46,7 +46,7 @@ func (s *Server) allowForCopies(x *exchange, r *route, p *problem.Problem) {
 	case x.ReadOnly || r == nil || x.meetsEveryCopy(r, p):
 		p.SureFor = anyAddress
 	default:
-		if p.SureFor = s.soleSender(x, identified); p.SureFor != "" {
+		if p.SureFor = s.soleSender(x); p.SureFor != "" {
 			return
 		}
 		p.Outcome = client.Unknown
@@ -74,7 +74,7 @@ func (x *exchange) meetsEveryCopy(r *route, p *problem.Problem) bool {
 }
 
 // soleSender is the address to which a client has sent the only copy of a request, or "" if there may be others.
-func (s *Server) soleSender(x *exchange, identified bool) string {
+func (s *Server) soleSender(x *exchange) string {
 	for _, name := range signsOfResending {
 		if len(x.header(name)) > 0 {
 			return ""
@@ -82,9 +82,6 @@ func (s *Server) soleSender(x *exchange, identified bool) string {
 	}
 	if vouched := x.header("Fletch-No-Resend"); len(vouched) > 0 {
 		return strings.TrimLeft(string(vouched), anyAddress)
-	}
-	if comparesAddress := len(x.header("Fletch-Target")) > 0; identified && !comparesAddress {
-		return ""
 	}
 	if host := string(x.Request.Header.Host()); x.Request.Header.IsHTTP11() && s.isOwnAddress(host, x.LocalAddr()) {
 		return host

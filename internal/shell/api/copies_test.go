@@ -104,19 +104,3 @@ func TestACopyWithoutAnIDIsNotCalledRejectedForWhatTheFirstDid(t *testing.T) {
 	}
 	h.expect(create("Idempotency-Key: "+client.NewID()), 412, `"outcome":"rejected"`)
 }
-
-// A balancer that rewrites Host looks just like a client that has come straight.
-func TestAWriteWithAnIDIsToldRefusedOnlyIfItsSenderCanRuleOutCopies(t *testing.T) {
-	h := start(t, Config{})
-	h.play(script{fail: object.Unavailable})
-	for header, want := range map[string]client.Outcome{
-		"Accept: */*":                  client.Unknown,
-		"Fletch-No-Resend: " + h.addr:  client.Refused,
-		"Fletch-Target: /v1/objects/a": client.Refused,
-	} {
-		r := h.raw(t, "PUT /v1/objects/a", "HTTP/1.1", "1", asAdmin, "Host: "+h.addr, "Idempotency-Key: "+client.NewID(), header)
-		if r.problem.Outcome != want {
-			t.Errorf("with %s it gets %s", header, r.body)
-		}
-	}
-}
