@@ -114,8 +114,8 @@ func (p *post) isOver(err error) bool {
 	case p.ending != stays:
 	case !errors.Is(err, os.ErrDeadlineExceeded):
 		p.ending = mustClose
-	case p.busy:
-		p.putOffParking(time.Now())
+	case p.busy: // its job owns parkAt, and sets it when it answers
+		_ = p.conn.Socket.SetReadDeadline(time.Now().Add(p.server.config.Limits.Park))
 		return false
 	default:
 		p.ending = fellSilent
