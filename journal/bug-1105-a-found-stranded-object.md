@@ -12,4 +12,4 @@ Found by: a test of the core from outside
 
 **Test.** `TestACallThatFindsAStrandedObjectIsRefused`.
 
-**Cost.** While some shelf is stranded, such a call takes up to two more round trips. A call is handed back only once. So one that comes upon the stranded object only after it has fetched another still gets an early 504 each time.
+**Cost.** While some shelf is stranded, such a call takes up to two more round trips. For one that comes upon the stranded object only after it has fetched another, see [bug 1290](bug-1290-a-stranded-object-found-late.md).

@@ -12,4 +12,4 @@ Found by: a test of the core from outside
 
 **Test.** `TestObjectsWithStrandedBucketsAreFoundAmongManyThatAreSoughtInVain`.
 
-**Cost.** Searches are larger, and in fleets of under 100 proxies more frequent. From about 20 proxies on, a long outage spaces them so far apart that a first request may still be refused before its object is found.
+**Cost.** Searches are larger, and in fleets of under 100 proxies more frequent. From about 20 proxies on, a long outage spaces them so far apart that a first request may still be refused before its object is found ([bug 1291](bug-1291-searches-come-too-late.md)).

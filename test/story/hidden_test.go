@@ -49,3 +49,18 @@ func TestACallThatFindsAStrandedObjectIsRefused(t *testing.T) {
 		s.Expect("seoul-3", order, "1")
 	})
 }
+
+func TestACallThatFindsAStrandedObjectByWayOfAnotherIsRefused(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		deployOrders(s)
+		order, cart, stock, healthy := s.Create("seoul-2"), s.Create("virginia-1"), s.Create("osaka-3"), s.Create("virginia-2")
+		strandSparing(s, "osaka-3", func(m *sim.Machine) bool { return m.Region == "seoul" || m.Region == "virginia" })
+		call := s.Submit("seoul-3", orderCall(s, "pay_each", order, cart+" "+stock))
+		s.Advance(2 * time.Second)
+		if call.Outcome.Status != object.Unavailable {
+			t.Errorf("it was not refused: %+v", call.Outcome)
+		}
+		s.Succeeded(s.Do("seoul-3", orderCall(s, "pay_each", order, cart+" "+healthy)))
+		s.Expect("seoul-3", cart, "1")
+	})
+}

@@ -19,6 +19,10 @@ def pay(objects, key, ctx):
     objects[0].value += 1
     ctx.need(write = [key])[0].value += 1
 
+def pay_each(objects, keys, ctx):
+    for key in keys.split():
+        ctx.need(write = [key])[0].value += 1
+
 def pay_later(objects, key, ctx):
     ctx.later(0, "orders.pay", write = [objects[0].key], args = key)
 

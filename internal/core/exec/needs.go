@@ -48,12 +48,12 @@ func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (s
 	if effects.Lacking && w != nil && w.lastMiss.chasesTheClock(x.Shelf, r.Op, &effects.Outcome) {
 		fail(r, effects, 0, keysKeepChanging)
 	}
-	found, first := effects.Outcome.Found, r.Op.Found == 0
+	found := effects.Outcome.Found
 	if len(found) > 0 && r.Judged == 0 {
 		x.Queues.release(r.Op.Keys)
 		return false, true // its origin has yet to hear of the cluster version, and so has not sent the token's prefixes
 	}
-	if effects.Lacking && first && x.startsOver(r, found) {
+	if effects.Lacking && x.startsOver(r, found) {
 		x.Queues.release(r.Op.Keys)
 		x.Env.Send(r.ReplyTo.Proxy, &wire.Needs{RequestID: r.ReplyTo.RequestID, Keys: found})
 		return false, true
@@ -144,12 +144,17 @@ func (x *runner) barred(r *wire.OpRequest, key object.Key) (why string) {
 // startsOver reports whether a request had better go back to its origin with its keys. It then takes the way, and
 // waits at the window, of one that named them all. That costs little if the origin is near, and nothing has come far to be here.
 // It also goes back if an object may be stranded, since only its origin can find out, and have it refused.
+// For that it may go back again, but only with more keys than it had, and so not for ever.
 func (x *runner) startsOver(r *wire.OpRequest, found []object.Key) bool {
 	anchors := func(key object.Key) bool {
 		return x.Object(key).Home != 0 || x.Stats.Rate(key, x.Env.Now) >= access.Busy
 	}
 	doubtful := func(key object.Key) bool { return x.Lacks(key) && x.Router.MayBeStranded(key) }
-	cheap := x.Env.Near(r.ReplyTo.Proxy) && !slices.ContainsFunc(r.Op.Keys, anchors)
+	first := r.Op.Found == 0
+	if !first && (x.Env.View.Format.InUse < wire.NeedsAgainSince || missed(r.Op, found)) {
+		return false
+	}
+	cheap := first && x.Env.Near(r.ReplyTo.Proxy) && !slices.ContainsFunc(r.Op.Keys, anchors)
 	return r.Op.Step == nil && r.Misses == 0 && (cheap || slices.ContainsFunc(found, doubtful))
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestKeysThatAreSoughtInVainLeaveRoomForOthers(t *testing.T) {
@@ -34,5 +35,33 @@ func TestKeysThatAreSoughtInVainLeaveRoomForOthers(t *testing.T) {
 	}
 	if !sought {
 		t.Error("the key that comes last is never sought")
+	}
+}
+
+func TestAKeyIsSoughtBeforeItsRequestIsRefusedInALongOutage(t *testing.T) {
+	if knownbug.Fails(t, 1291, `has not been sought when its request is refused`) {
+		return
+	}
+	const tick, refusedAfter = 50 * time.Millisecond, 700 * time.Millisecond
+	askedAt := map[object.Key]time.Duration{}
+	e := env.New(1, atlas.NewView(cluster([]int{20, 20})), time.Minute, nil, func(_ object.ProxyID, m wire.Message) {
+		if search, is := m.(*wire.Search); is {
+			for _, key := range search.Keys {
+				delete(askedAt, key)
+			}
+		}
+	})
+	router := locate.NewRouter(e)
+	for i := range int(time.Minute / tick) {
+		fresh := object.Key(fmt.Sprint("cart/", i))
+		askedAt[fresh] = e.Now
+		router.Seek(fresh)
+		e.Now += tick
+		router.Tick()
+		for key, at := range askedAt {
+			if e.Now-at >= refusedAfter {
+				t.Fatalf("%s has not been sought when its request is refused", key)
+			}
+		}
 	}
 }

@@ -11,25 +11,37 @@ import (
 //
 // A call that names only a cart may turn out to need a block that thousands want. It must then wait at
 // that block's window like the others, or nothing would keep the block's holder from being swamped. So the
-// cart's holder hands the request back, once, and it leaves again as if it had named all its keys.
+// cart's holder hands the request back, and it leaves again as if it had named all its keys.
 //
 // It keeps its request ID, and if the window has no room the origin cannot just refuse it: a copy of the first try may
 // still run. It has the holder commit the refusal instead, which ends every copy under that request ID.
-// It does the same if a found object is on a stranded shelf.
+// It does the same if a found object is on a stranded shelf. A call may come upon that one late, and so be handed back again.
 type needs struct {
 	// op has the found keys too. It is nil until the request has been handed back.
 	op *object.Operation
 	// refusal is set if the window had no room, or a found object is stranded.
 	refusal *wire.Answer
+	// back is set until the request has left again.
+	back bool
+}
+
+// isNews reports whether a request should start over with some found keys. Otherwise they come from a copy of an earlier try.
+func (n *needs) isNews(found []object.Key) bool {
+	if n.op == nil {
+		return true
+	}
+	known := n.op.FoundKeys()
+	dropped := func(key object.Key) bool { return !slices.Contains(found, key) }
+	return !n.back && n.refusal == nil && len(found) > len(known) && !slices.ContainsFunc(known, dropped)
 }
 
 // startOver takes a request that has been handed back.
 func (s *submitter) startOver(running *operation, found []object.Key) {
-	if running.needs.op != nil {
-		return // from a copy of the first try
+	if !running.needs.isNews(found) {
+		return
 	}
 	r, op, windows := running.request, running.op.WithFound(found), &s.requests.windows
-	running.needs.op = op
+	running.needs.op, running.needs.back = op, true
 	r.keys = op.Keys
 	r.resendAt = r.deadline
 	windows.leave(&r.place)
@@ -41,7 +53,7 @@ func (s *submitter) startOver(running *operation, found []object.Key) {
 		if refusal == nil {
 			r.place = p
 		}
-		running.needs.refusal = refusal
+		running.needs.refusal, running.needs.back = refusal, false
 		// The last try has been answered, so this is no retry.
 		r.sends--
 		r.misses = max(r.misses-1, 0)
