@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -43,6 +42,7 @@ type salvage struct {
 
 // Salvage makes a backup of what some proxies' folders have, for a cluster that has lost most of its roll.
 // The backup has no tokens, since the rest of that cluster may still run, and nothing may be good for both.
+// It has no time either: each log ends at a moment of its own, which it does not record.
 func Salvage(ctx context.Context, dirs []string, read ReadFolder, dest Store) (*Manifest, *Losses, error) {
 	if err := dest.Prepare(ctx); err != nil {
 		return nil, nil, err
@@ -141,7 +141,7 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 	}
 	setup := a.Setup()
 	setup.Tokens = nil
-	w := newWriter(ctx, dest, &Manifest{At: time.UnixMilli(int64(a.Past)).UTC(), Shelves: len(remnants), RestoreSpec: client.RestoreSpec{
+	w := newWriter(ctx, dest, &Manifest{Shelves: len(remnants), RestoreSpec: client.RestoreSpec{
 		ClusterVersion: int(max(a.Format.Required, atlas.EpochsSince)), HighestVersion: uint64(whole.Highest), UsedIDs: describeDates(whole.Used),
 		Regions: slices.Compact(slices.Sorted(slices.Values(regions))), Setup: admin.DescribeSetup(setup, false),
 	}})

@@ -107,3 +107,12 @@ func TestASalvageKeepsARetiredShelfsObjectUnlessSomethingLaterIsKnown(t *testing
 		}
 	}
 }
+
+// Bug 1314. A quiet atlas's time is older than the shelves' last writes.
+func TestASalvageClaimsNoMoment(t *testing.T) {
+	a := &atlas.Atlas{Format: format.At(2), Past: 1_700_000_000_000, Shelves: []atlas.Shelf{{ID: 1, State: atlas.Open}}}
+	source, values := salvageOf(t, a, replicaWith(1, 1, nil, &object.Object{Key: "k", Value: []byte("1"), Version: 1}))
+	if !source.At.IsZero() || values["k"] != 1 {
+		t.Errorf("it has %v, as of %v", values, source.At)
+	}
+}
