@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // copiesInMemory counts some text in all that the cluster's proxies can write to.
@@ -46,4 +48,19 @@ func TestAnErasedKeyIsInNoMemoryAfterARollingRestart(t *testing.T) {
 	if left, control := c.copiesInMemory(erased), c.copiesInMemory(kept); left > 0 || control == 0 {
 		t.Errorf("the proxies have %d copies of the erased value, and %d of another", left, control)
 	}
+}
+
+func TestAnErasedKeyIsInNoMemoryOfProxiesThatRunOn(t *testing.T) {
+	t.Parallel()
+	if knownbug.MayFail(t, 1300, `still have \d+ copies`) {
+		return
+	}
+	t.Run("a dump", func(t *testing.T) { // where that is forbidden only this skips, as a marked test may not
+		c := forgetful(t)
+		erased := c.spread("customer/77")
+		c.admin().types("erase customer/77 --wait --timeout 2m", 0, "")
+		if left := c.copiesInMemory(erased); left > 0 {
+			t.Errorf("the proxies still have %d copies of the erased value", left)
+		}
+	})
 }

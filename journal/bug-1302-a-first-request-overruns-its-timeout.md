@@ -1,0 +1,13 @@
+# Bug 1302: a new connection's first request overruns its timeout
+
+State: open
+
+Found by: a review of the known limits
+
+**How it shows.** While a crowd of new connections has used up their share of the processor, a further one sends a request with `Fletch-Timeout: 200ms`. It has no answer a second later.
+
+**Cause.** The timeout is in the request's head, which is not read until the connection has had its turn. This is the bound of [bug 51](bug-51-timeout-not-kept.md).
+
+**Options.** To read heads without waiting would give every flood a way round the throttle.
+
+**Test.** `TestTheFirstRequestOfAConnectionKeepsItsTimeout` is expected to fail.
