@@ -396,6 +396,7 @@ func TestAShopperCanOnlyBuy(t *testing.T) {
 		{"shop.hold", keys(mine, allotment), nil},
 		{"shop.checkout", keys(mine, block(0), counter), keys(priceCopy)},
 		{"allot.copy_prices", keys(priceCopy), nil},
+		{"allot.check_copy", keys(prices), nil},
 		{"allot.receive", keys(allotment), nil},
 		{"allot.expire", keys(mine, allotment), nil},
 		{"shop.expire", keys(mine, block(0)), nil},

@@ -148,3 +148,11 @@ def test_prices_arrive_after_a_books_revision_has_gone_back(t):
         t.call("shop.reprice", write = [PRICES], args = {"tiers": [9500]})
     t.advance()
     t.equal([buy(t, region, 1).result["total"] for region in REGIONS], t.get(PRICES)["tiers"] * 3)
+
+def test_prices_arrive_at_a_copy_that_was_imported_from_another_cluster(t):
+    for region in REGIONS:
+        t.put(copy(region), t.get(copy(region)) | {"as_of": 1000})
+    for price in [900, 9500]:
+        t.call("shop.reprice", write = [PRICES], args = {"tiers": [price]})
+    t.advance()
+    t.equal([buy(t, region, 1).result["total"] for region in REGIONS], [9500] * 3)
