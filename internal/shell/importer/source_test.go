@@ -106,6 +106,8 @@ func TestStrayQuotesMergeNoRows(t *testing.T) {
 		for text, want := range map[string]string{
 			"id,title,price\n1,\"Live,5\n2,Poster,6\n3,Vinyl 12\",7\n4,Cap,8": "a quote opens a cell that runs on",
 			"id,price,title\n1,5,\"Live\n2,7,Vinyl 12\"":                      "a quote opens a cell that runs on",
+			"id,title,note\n1,Poster,\"Live\n2,Vinyl 12\",":                   "a quote opens a cell that runs on",
+			"title,id,note\nPoster,1,\"Live\nVinyl 12\",2,red":                "a quote opens a cell that runs on",
 			"id,title,price\n1,\"Two\nlines\",5":                              `"title":"Two\nlines","price":"5"`,
 		} {
 			path := filepath.Join(t.TempDir(), "goods.tsv")

@@ -59,7 +59,7 @@ func (s *Source) readTable(text *bufio.Reader, do func(Row) error) error {
 			return nil
 		} else if err != nil {
 			return err
-		} else if i := slices.IndexFunc(cells, t.mayBeRows); i >= 0 {
+		} else if i := t.mergedRows(cells); i >= 0 {
 			line, _ := records.FieldPos(i)
 			return fmt.Errorf("line %d: a quote opens a cell that runs on over what look like other rows: "+
 				"if it is part of the text, double it and put quotes around its cell, or else save the file with commas", line+t.headerLine-1)
@@ -76,14 +76,16 @@ func (s *Source) readTable(text *bufio.Reader, do func(Row) error) error {
 	}
 }
 
-// mayBeRows reports whether a quoted cell could as well be rows between two stray quotes. Spreadsheets quote
+// mergedRows finds a quoted cell that could as well be rows between two stray quotes, or gives -1. Spreadsheets quote
 // their cells whatever the separator, but many programs choose tabs or bars so that they need not.
-func (t *table) mayBeRows(cell string) bool {
-	named := len(t.columns)
-	for t.columns[named-1] == "" { // a row may end before those without a name
-		named--
+// The separators of a second row are either in that cell, or make more cells than the header has.
+func (t *table) mergedRows(cells []string) int {
+	if !strings.ContainsRune("\t|", t.separator) {
+		return -1
 	}
-	return strings.ContainsRune("\t|", t.separator) && strings.Contains(cell, "\n") && strings.Count(cell, string(t.separator)) >= named-1
+	return slices.IndexFunc(cells, func(cell string) bool {
+		return strings.Contains(cell, "\n") && (strings.ContainsRune(cell, t.separator) || len(cells) > len(t.columns))
+	})
 }
 
 func newCSV(text io.Reader, separator rune) *csv.Reader {
