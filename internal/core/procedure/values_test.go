@@ -182,6 +182,14 @@ func TestTheDeepestValuesCanBeCompared(t *testing.T) {
 	}
 }
 
+func TestAValueOfTheGreatestDepthEqualsItself(t *testing.T) {
+	deepest := strings.Repeat("[", MaxDepth) + "1" + strings.Repeat("]", MaxDepth)
+	module := mustCompile(t, define("return objects[0].value == objects[0].value"))
+	if got := show(call(module, "", deepest)); got != "true" {
+		t.Error(got)
+	}
+}
+
 func TestAnEmptyReasonIsFilledInWhereverTheCallRuns(t *testing.T) {
 	if got := call(mustCompile(t, define(`reject("")`)), "").Outcome.Detail; got != "the procedure said no" {
 		t.Errorf("the reason is %q", got)
