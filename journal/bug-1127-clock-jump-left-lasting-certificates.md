@@ -1,6 +1,6 @@
 # Bug 1127: a jump of the clocks left certificates that lasted as long
 
-State: fixed in part
+State: open
 
 Found by: a test of joins and certificates from outside
 
@@ -19,4 +19,5 @@ and locked out every client. Without that fix they served on. Only the predecess
 **Cost.** Clocks that fall behind by 1 to 20 days can take up to ten days from a certificate, which still has ten left.
 
 **What is left.** A certificate that was signed stays valid, for whoever has both a copy and the proxy's key. And a proxy keeps a long one that has no predecessor from before the jump,
-as when it joined meanwhile. A rotation ends both, and the manual says so.
+as when it joined meanwhile, or renewed it in time while the clocks were still ahead. Both break the promise that a thief can pose as a proxy for at most 30 days. A rotation ends both.
+`TestAFirstCertificateFromAJumpOfAllClocksIsReplaced` is expected to fail.

@@ -233,7 +233,7 @@ func TestCertificatesRenewThemselvesWhateverOneClockSays(t *testing.T) {
 }
 
 func TestAJumpOfAllClocksLeavesCertificatesOfTheUsualLife(t *testing.T) {
-	for name, jumps := range map[string][]time.Duration{"ahead and back": {10 * year, 0}, "behind": {-year}, "ahead and then behind": {10 * year, 0, -year}} {
+	for name, jumps := range map[string][]time.Duration{"ahead and back": {10 * year, 0}, "twice ahead and back": {year, 10 * year, 0}, "behind": {-year}, "ahead and then behind": {10 * year, 0, -year}} {
 		w, _, second, _ := newWorld(t)
 		w.now = w.now.Add(11 * day)
 		w.work()

@@ -38,7 +38,7 @@ type Renewer struct {
 	identity *Identity
 	keeper   *Keeper // this proxy's own
 	hosts    []string
-	replaced []Certificate // the last but one from each authority
+	replaced []Certificate // from each authority, the last but one, or the last before leaps in a row
 	unsaved  bool
 	log      *slog.Logger
 }
@@ -116,13 +116,22 @@ func (r *Renewer) accept(c Certificate) error {
 	}
 	_, kept := r.identity.state()
 	ca := atlas.Authority{Certificate: c.Authority}
-	r.replaced = slices.DeleteFunc(r.replaced, func(old Certificate) bool {
-		return old.from(ca) || find(kept, atlas.Authority{Certificate: old.Authority}) == nil
+	old := find(before, ca)
+	if earlier := find(r.replaced, ca); leaps(earlier, old) && leaps(old, find(kept, ca)) {
+		return nil // clocks may have jumped twice, and the earlier one is from before both
+	}
+	r.replaced = slices.DeleteFunc(r.replaced, func(earlier Certificate) bool {
+		return earlier.from(ca) || find(kept, atlas.Authority{Certificate: earlier.Authority}) == nil
 	})
-	if old := find(before, ca); old != nil {
+	if old != nil {
 		r.replaced = append(r.replaced, *old)
 	}
 	return nil
+}
+
+// leaps reports whether a certificate had ended when the next was signed.
+func leaps(c, next *Certificate) bool {
+	return c != nil && next != nil && next.leaf.NotAfter.Sub(c.leaf.NotAfter) > certificateLife
 }
 
 // renew replaces a certificate only by one that lasts longer, or undoes a jump. So a keeper's slow clock takes nothing away.
