@@ -35,6 +35,7 @@ export function open(programme, paid, given) {
 }
 
 export function draw({ account, door, sections, stale }) {
+  offline = ""; // whatever has failed, the watch goes on
   setLink(stale ? "Reconnecting" : "Live", stale ? "unpaid" : "paid");
   $("stale").hidden = !stale;
   $("hall").classList.toggle("stale", stale);
