@@ -9,7 +9,7 @@ import "testing"
 func TestUpgradesUnderFaults(t *testing.T) {
 	t.Parallel()
 	risen, refusals := 0, 0
-	for seed := range uint64(8) {
+	for seed := range 8 * earlierVersions {
 		plan := small(seed)
 		plan.Upgrade = true
 		plan.Handicap = ""
