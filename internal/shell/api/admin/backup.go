@@ -95,7 +95,7 @@ func (s *Handlers) Part(x *Request) *problem.Problem {
 	if errCut != nil || errShelf != nil || paged && errFrom != nil {
 		return problem.Invalid.Because("cut, shelf and from are numbers")
 	}
-	if slices.ContainsFunc(s.backend.Atlas().Cuts, func(c atlas.Cut) bool { return c.Number == atlas.Version(cut) && c.ForSnapshot() }) {
+	if onlyForSnapshots(s.backend.Atlas().Cuts, atlas.Version(cut)) {
 		return problem.Invalid.Because("that cut is for a feed's snapshot") // it may have values that have been erased since
 	}
 	part := s.backend.Part(atlas.Version(cut), object.ShelfID(shelf))
@@ -117,6 +117,14 @@ func (s *Handlers) Part(x *Request) *problem.Problem {
 	encoded, _ := answer.MarshalMsg(nil) // it fails only for types that a part does not have
 	x.AnswerBytes(encoded)
 	return nil
+}
+
+// onlyForSnapshots judges all the cuts of a number. Those that were announced together have the same.
+func onlyForSnapshots(cuts []atlas.Cut, number atlas.Version) bool {
+	has := func(snapshot bool) bool {
+		return slices.ContainsFunc(cuts, func(c atlas.Cut) bool { return c.Number == number && c.ForSnapshot() == snapshot })
+	}
+	return has(true) && !has(false)
 }
 
 func (s *Handlers) BeginRestore(x *Request) *problem.Problem {
