@@ -37,7 +37,10 @@ func (s *Server) accept(raw net.Conn) {
 func (s *Server) handshake(c *conn) error {
 	if s.config.TLS == nil {
 		// No lobby paces these. So the first request goes straight to the door, where a crowd can be seen and refused.
-		c.Socket.Credit, c.regular = admit.FirstRequestCredit, true
+		c.regular = true
+		if !s.suspects.Has(c.Address, time.Now()) {
+			c.Socket.Credit = admit.FirstRequestCredit
+		}
 		return nil
 	}
 	_ = c.SetReadDeadline(time.Now().Add(s.config.Limits.Read))

@@ -93,3 +93,20 @@ func TestACrowdedDoorStartsNothingForAClientThatHasHungUp(t *testing.T) {
 	h.expect(w.reply(), 429, "")
 	h.expectUntouched()
 }
+
+func TestNewConnectionsAreNoWayPastTheThrottleForAFalseToken(t *testing.T) {
+	h := start(t, Config{Limits: Limits{Cores: 4}})
+	l := h.login(admin.MaxLimit, 0)
+	posing := readAs(forged(l.token("bob"), l.token("ann")))
+	h.expect(h.dial(t).say(posing).reply(), 401, "")
+	h.server.shares.Arrivals.Choke(time.Hour) // the listener has paid for some more
+	defer h.server.conns.CloseAll()
+	checks := h.server.users.Checks.Load()
+	h.dial(t).say(posing)
+	eventually(t, "the request was read", func() bool {
+		return h.server.shares.Arrivals.Waiting() == 1 || h.server.users.Checks.Load() > checks
+	})
+	if h.server.users.Checks.Load() > checks {
+		t.Error("its signature was checked before its address had a turn")
+	}
+}
