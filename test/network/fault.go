@@ -63,7 +63,21 @@ func (f fault) cause(ctx context.Context, c *cluster) (err error) {
 		err = fmt.Errorf("no such fault: %s", f.kind)
 	}
 	c.wan.weather.Store(&w)
+	if f.kind == "mtu" {
+		f.sendLargePackets(ctx, c)
+	}
 	return err
+}
+
+// sendLargePackets has one write cross each way that loses them. The load's own messages fill a packet only by chance.
+func (f fault) sendLargePackets(ctx context.Context, c *cluster) {
+	for _, from := range c.proxies {
+		for i, to := range c.proxies {
+			if from.is(f.a) && to.is(f.b) && from.region != to.region {
+				go func() { _, _ = from.usual.Put(ctx, key("large/"+from.name, i, to.region), strings.Repeat("x", 2000)) }()
+			}
+		}
+	}
 }
 
 func upload(ctx context.Context, p *proxy) {
