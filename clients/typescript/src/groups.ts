@@ -4,10 +4,13 @@
  *
  * So a watch with new keys first has a trial, on a stream of its own, which lasts only until their first states have come. If the proxy
  * refuses that, the refusal is the watch's own. Watches with absent keys then share only with each other.
+ *
+ * A trial takes a connection, so there is only one at a time. A watch that begins meanwhile joins without one, and
+ * leaves its group if that is refused, or if it turns out to have absent keys.
  */
 import { watchPath } from "./changes.js";
 import { silenceMs } from "./lease.js";
-import { hasLocks, patiently } from "./locks.js";
+import { hasLocks, holdIfFree, patiently } from "./locks.js";
 import { frozenMs, keysOf, Member, ticketsOf } from "./shared.js";
 import { ownSource, type Open, type Piece, type Source } from "./source.js";
 
@@ -42,18 +45,39 @@ async function* share(prefix: string, open: Open, watcher: Watcher, signal: Abor
   // It does not return to a group that was turned down, since the member at fault may be in a frozen tab.
   const shunned = new Set<string>();
   for (let tried = watcher.heardAll(); ; tried = true) {
-    const member = await patiently(`${prefix} choosing`, frozenMs, async () => {
-      const { group, needsTrial } = await chooseGroup(prefix, watcher, shunned);
-      if (needsTrial && !tried) return undefined;
-      shunned.add(group);
-      return new Member(group, open, watcher.keys, signal).join();
-    });
-    if (member) {
-      for (let piece = await member.take(); piece; piece = await member.take()) yield piece;
-      if (!member.turnedDown) return;
+    const turn = new AbortController();
+    signal.addEventListener("abort", () => turn.abort(), { signal: turn.signal });
+    const apart = watcher.hasAbsent();
+    try {
+      const member = await patiently(`${prefix} choosing`, frozenMs, async () => {
+        const { group, needsTrial } = await chooseGroup(prefix, watcher, shunned);
+        if (needsTrial && !tried && (await holdIfFree(`${prefix} trial`, turn.signal))) return undefined;
+        shunned.add(group);
+        return new Member(group, open, watcher.keys, signal).join();
+      });
+      if (member) {
+        if (yield* partake(member, watcher, apart)) continue;
+        if (!member.turnedDown) return;
+      }
+      if (!(yield* trial(open, watcher, signal))) return;
+    } finally {
+      turn.abort();
     }
-    if (!(yield* trial(open, watcher, signal))) return;
   }
+}
+
+/** Passes a group's streams on. It reports true if the watch has left, since its absent keys endanger the others'. */
+async function* partake(member: Member, watcher: Watcher, apart: boolean): AsyncGenerator<Piece, boolean> {
+  let withOthers = false;
+  for (let piece = await member.take(); piece; piece = await member.take()) {
+    if (piece.type === "head") withOthers = piece.keys.length > watcher.keys.length;
+    yield piece;
+    if (withOthers && !apart && watcher.hasAbsent()) {
+      await member.withdraw();
+      return true;
+    }
+  }
+  return false;
 }
 
 /** Gives a watch the beginning of a stream of its own, and reports whether the proxy has served that. */

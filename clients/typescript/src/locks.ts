@@ -3,12 +3,13 @@ import { inBrowser } from "./cluster.js";
 interface LockOptions {
   mode?: "shared";
   steal?: boolean;
+  ifAvailable?: boolean;
   signal?: AbortSignal;
 }
 
 /** What we use of the browser's Web Locks. It frees a tab's locks when the tab goes. */
 interface LockManager {
-  request(name: string, options: LockOptions, during: () => unknown): Promise<unknown>;
+  request(name: string, options: LockOptions, during: (lock: unknown) => unknown): Promise<unknown>;
   query(): Promise<{ held: { name: string }[] }>;
 }
 
@@ -29,6 +30,17 @@ export function hold(name: string, until: AbortSignal, options: LockOptions = {}
       failed(cause);
       if (!until.aborted) stolen?.();
     });
+  });
+}
+
+/** Takes a lock until the signal aborts, unless another has it, and reports whether it did. */
+export function holdIfFree(name: string, until: AbortSignal): Promise<boolean> {
+  return new Promise((answer, failed) => {
+    const during = (lock: unknown) => {
+      answer(lock !== null);
+      return lock === null || until.aborted ? undefined : new Promise((release) => until.addEventListener("abort", release));
+    };
+    manager!.request(name, { ifAvailable: true }, during).catch(failed);
   });
 }
 

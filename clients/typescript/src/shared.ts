@@ -1,6 +1,6 @@
 import { silenceMs } from "./lease.js";
 import { heldUnder, hold, patiently } from "./locks.js";
-import { ownSource, type Open, type Piece } from "./source.js";
+import { ownSource, type Open, type Piece, type Source } from "./source.js";
 
 /** How long a tab is waited for that may be frozen. */
 export const frozenMs = 500;
@@ -82,6 +82,14 @@ export class Member {
     return this.#inbox.take();
   }
 
+  /** Leaves, and takes the carrier's lock for a moment, so that the others begin a stream without its keys. */
+  async withdraw(): Promise<void> {
+    this.#leave();
+    const moment = new AbortController();
+    await hold(`${this.#group} carrier`, moment.signal, { steal: true }).catch(() => {});
+    moment.abort();
+  }
+
   #leave(): void {
     for (const part of [this.#membership, this.#round, this.#ticket.lock]) part.abort();
     clearTimeout(this.#silence);
@@ -152,11 +160,10 @@ export class Member {
     this.#renewTicket();
     await this.#ticket.held;
     this.#post({ type: "regroup" });
-    const tickets = await patiently(`${this.#group} reading`, frozenMs, () => ticketsOf(this.#group));
-    const source = ownSource(this.#open, keysOf([{ keys: this.#keys }, ...tickets]), round);
+    const waiting = await patiently(`${this.#group} reading`, frozenMs, () => ticketsOf(this.#group));
     const reminder = setInterval(() => this.#post({ type: "regroup" }), carrierSilenceMs); // or another would take over, and lose the place in the proxy's line
     round.addEventListener("abort", () => clearInterval(reminder));
-    const head = await source().finally(() => clearInterval(reminder));
+    const { source, head, tickets } = await this.#ask(waiting, round).finally(() => clearInterval(reminder));
     round.throwIfAborted();
     if (head?.type !== "head") return this.#refused(head, tickets.length > 1);
     const stream = this.#ticket.id;
@@ -167,6 +174,17 @@ export class Member {
       this.#deliver(piece);
       if (tickets.length === 1) await this.#inbox.wanted(); // so that the proxy skips states for a slow caller
     }
+  }
+
+  /** Asks for a stream, leaving out other members whose key the proxy forbids by name. Each then takes over, and is refused itself. */
+  async #ask(tickets: Ticket[], round: AbortSignal): Promise<{ source: Source; head: Piece | undefined; tickets: Ticket[] }> {
+    const source = ownSource(this.#open, keysOf([{ keys: this.#keys }, ...tickets]), round);
+    const head = await source();
+    if (head?.type !== "refusal" || head.response.status !== 403) return { source, head, tickets };
+    const words = new Set((await head.response.clone().text()).split(/[\s"\\,;]+/));
+    const allowed = (keys: string[]) => !keys.some((key) => words.has(key));
+    const rest = tickets.filter((ticket) => allowed(ticket.keys));
+    return allowed(this.#keys) && rest.length < tickets.length ? this.#ask(rest, round) : { source, head, tickets };
   }
 
   /** A refusal is passed on to the watch, unless another member's keys may be the reason. */

@@ -151,4 +151,28 @@ describe("watches that share streams", () => {
     const absent = (key: string) => key.startsWith("absent");
     assert.deepEqual(proxy.asked.filter((keys) => keys.some(absent) && !keys.every(absent)), []);
   });
+
+  test("leave a connection free while many wait for their first states", options, async (t) => {
+    const proxy = new Proxy();
+    proxy.watch = () => {};
+    const script = `
+      const client = connect();
+      for (let n = 0; n < 12; n++) watch(client, "key" + n);
+      await new Promise((resolve) => setTimeout(resolve, 1000));
+      return (await client.get("a", { timeoutMs: 6000 })).version;`;
+    assert.equal(await inPage(t, script, proxy), 7);
+  });
+
+  test("part from absent keys that were watched first", options, async (t) => {
+    const script = `
+      const client = connect(), real = fetch;
+      await watching(client, "absent");
+      await watching(client, "b");
+      const asked = [];
+      window.fetch = (url, init) => (url.includes("later") && asked.push({ url, ...init }), real(url, init));
+      const later = await watching(client, "later");
+      await until(() => !later.stale && asked.slice(1).some(({ url, signal }) => !url.includes("absent") && !signal.aborted));
+      return "parted";`;
+    assert.equal(await inPage(t, script), "parted");
+  });
 });
