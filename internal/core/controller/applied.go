@@ -33,24 +33,34 @@ func appliedIn(a *atlas.Atlas, m *wire.CommandRequest) *atlas.AppliedCommand {
 }
 
 // checkDate refuses an ID that the atlas may have forgotten, or could not soon forget.
-// Those from the future get half of its memory at most.
 func checkDate(p *plan, date object.Millis) error {
 	if forgottenDates(p.next).Has(date) {
 		return errors.New("the command's ID is too old to tell whether it has been carried out; check the clock of its sender")
 	}
-	ahead := 0
-	for _, past := range p.next.Applied {
-		if isAhead(p, past.Date) {
-			ahead++
-		}
-	}
-	if isAhead(p, date) && ahead >= maxApplied/2 {
+	if isAhead(p, date) && !hasRoomAhead(p, date) {
 		return errors.New("too many commands have IDs from the future; check the clock of their sender")
 	}
 	return nil
 }
 
 func isAhead(p *plan, date object.Millis) bool { return date > p.reached+aheadBy }
+
+// hasRoomAhead gives IDs from the future half of the memory. Those that are far ahead may fill that for hours,
+// so another eighth is kept for those within object.MaxLead, which soon pass.
+func hasRoomAhead(p *plan, date object.Millis) bool {
+	soon := p.reached + object.MaxLead
+	var ahead, near int
+	for _, past := range p.next.Applied {
+		if isAhead(p, past.Date) {
+			ahead++
+			if past.Date <= soon {
+				near++
+			}
+		}
+	}
+	full := ahead >= maxApplied/2
+	return !full || date <= soon && near < maxApplied/8
+}
 
 // toForget picks, of a full memory, the oldest command whose date has surely passed, or is among the earliest quarter.
 // To forget an ID from the future would shut out all who have the right time, so this trusts no clock.

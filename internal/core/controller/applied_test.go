@@ -75,3 +75,20 @@ func TestAFullMemoryForgetsWrongDatesAsASpan(t *testing.T) {
 		t.Error("a date that was forgotten is taken")
 	}
 }
+
+func TestCommandsFromTheFarFutureLeaveRoomForAClockThatIsALittleFast(t *testing.T) {
+	f := newFixture()
+	f.machine.Atlas.Past = noon
+	for i := range object.Millis(maxApplied) {
+		f.orderAt(noon+year+i, noon)
+	}
+	if problem := f.orderAt(noon+8000, noon); problem != "" {
+		t.Error(problem)
+	}
+	for i := range object.Millis(2 * maxApplied) {
+		f.orderAt(noon+50_000+i, noon)
+		if problem := f.orderAt(noon+i, noon); problem != "" {
+			t.Fatalf("an admin with the right time is told: %s", problem)
+		}
+	}
+}
