@@ -16,4 +16,4 @@ Parting them only after the first failure would leave the innocent watch stale f
 
 **Cost.** Such watches take one more of the browser's connections.
 
-**What is left.** The rate is the user's. While she is over it, none of her watches can begin a stream, and those with absent keys end together. Keys that are deleted later part a watch from its group only when it next reconnects.
+**What is left.** The rate is the user's. While she is over it, none of her watches can begin a stream, and those with absent keys end together.

@@ -10,8 +10,9 @@ Found by: a test of building an application from the manual
 
 **Fix.** Such a number is written with its own digits. To refuse it would have broken programs that store `1e16`.
 
-Python writes such a float with an exponent. Go's `encoding/json` pads a `float64` as JavaScript does. That is unchanged, since the Go client promises that package's encoding, and Go has integers.
+Python writes such a float with an exponent. Go's `encoding/json` pads as JavaScript does, a `float32` from 2^24 on. The Go client finds such floats in the value, and puts their own digits into the JSON.
+It refuses a value in which another number has the same padded digits. A type with its own `MarshalJSON` is written as it says.
 
-**Test.** `numbers.test.ts`.
+**Tests.** `numbers.test.ts` and `TestALargeFloatIsWrittenWithItsOwnDigits`.
 
-**Cost.** A stored request with such a number gets 422 if one release of the client sends it first, and the other repeats it.
+**Cost.** A stored request with such a number gets 422 if one release of the client sends it first, and the other repeats it. The Go client makes one more pass over each body.
