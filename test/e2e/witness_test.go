@@ -15,7 +15,20 @@ import (
 // All voters of a shelf are restored the moment that a write has been confirmed. Only its origin knows of it.
 func TestRealRestoredVotersStopAndSayWhy(t *testing.T) {
 	t.Parallel()
+	for range 5 {
+		if stopped := restoreVoters(t); stopped {
+			return
+		}
+		t.Log("the origin became a voter, so not all voters were restored")
+	}
+	t.Fatal("no cluster kept its voters for long enough")
+}
+
+// restoreVoters demands that the shelf stop. But on a busy machine the atlas may make the origin a voter
+// while the others are copied. Only then may the shelf serve, and only the new value.
+func restoreVoters(t *testing.T) (stopped bool) {
 	c := start(t, dev.Options{Regions: 3, Proxies: 2})
+	defer c.Stop()
 	const key = "seat@osaka"
 	_, err := c.at("osaka-1").Put(within(t), key, "free")
 	check(t, err)
@@ -37,18 +50,25 @@ func TestRealRestoredVotersStopAndSayWhy(t *testing.T) {
 	eachVoter((*dev.Process).RollBack)
 	eachVoter((*dev.Process).Start)
 
+	var originVotes bool
 	eventually(t, func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if got, err := c.at(where.Holder).Get(ctx, key); err == nil {
-			t.Fatalf("%s is read as %s", key, got.Value)
-		}
+		value, readErr := c.glance(t, where.Holder, key)
 		status, err := c.at(origin.Name).Status(within(t))
+		originVotes = originVotes || err == nil && slices.ContainsFunc(status.Shelves, func(s client.ShelfStatus) bool {
+			return s.ID == shelf.ID && slices.Contains(slices.Concat(s.Voters, s.Healthy), origin.Name)
+		})
+		if stopped = readErr != nil; !stopped {
+			if !originVotes || value != `"sold"` {
+				t.Fatalf("%s is read as %s", key, value)
+			}
+			return nil
+		}
 		if err == nil && !slices.ContainsFunc(status.Outages, func(o client.Outage) bool { return o.Cause == "old_disks" && slices.Contains(o.Groups, shelf.ID) }) {
 			err = fmt.Errorf("the outages are %+v", status.Outages)
 		}
 		return err
 	})
+	return stopped
 }
 
 // outgrow has a proxy join three whose disks have been copied, and sells a seat through it.
