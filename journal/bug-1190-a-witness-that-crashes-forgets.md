@@ -20,5 +20,5 @@ Found by: a reading of [the bound on old disks](the-bounds.md)
 
 **Test.** `TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite`, "its origin, which crashed as it answered".
 
-**Cost.** An answer from another proxy that tells of a new commit waits for one sync at the client's proxy. That includes reads of busy shelves. So a slow disk now slows its proxy's own clients.
+**Cost.** An answer from another proxy that tells of a new commit waits for one sync at the client's proxy. That includes reads of busy shelves. So a slow disk now slows its proxy's own clients, until it [diverts them](bug-1282-a-slow-disk-keeps-its-clients.md).
 Each such sync writes the whole table, about 20 bytes for each shelf. The effect on a sale's throughput has not been measured.

@@ -510,3 +510,4 @@ This goes up to d5a93777. Somebody who had not made them read the changes in bot
 | `TestShortAudit`, and the audit's load | It deploys amid its faults, and doctors its record. Half of all attempts have `Fletch-Sent`. Judged only by their authors |
 | The audit's scenario `feed` | Its checks judge the record, and also demand each change once, as it was acknowledged. The copy is compared with the record's last reading, and not with fresh reads. Judged only by its author |
 | The tests of held plans | With its survivor given up, a held plan must now end with both logs' writes, where the better log had to go ([bug 417](bug-417-a-plan-in-doubt-hides-a-better-log.md)). A plan names the best log of each shelf. `TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog` now doctors the plan's sources as a planner of format 2 would name them, and has lost its case that gave up the better log |
+| `TestRealRestoredVotersStopAndSayWhy` | It starts over with a new cluster if its origin has become a voter, and the new value is served. It still passes only on a shelf that stops and says why ([bug 1281](bug-1281-a-tests-witness-becomes-a-voter.md)). Judged only by its author |

@@ -12,6 +12,8 @@ const (
 	saveMarksEvery = time.Second
 	// maxHeldAnswers is as many as a proxy has requests under way. Any more count as lost messages.
 	maxHeldAnswers = 16384
+	// maxHeldBytes bounds their values, since an answer may outlast its request.
+	maxHeldBytes = 64 << 20
 )
 
 // markSaver keeps a crash from taking a witness's memory. It decides when the table of marks is written, and
@@ -24,6 +26,7 @@ type markSaver struct {
 	changed map[object.ShelfID]struct{}
 	syncing map[object.ShelfID]uint64 // the serial of the write
 	held    []heldAnswer
+	bytes   int  // of the outcomes in held
 	urgent  bool // the table must be written in this round
 
 	savedAt time.Duration
@@ -33,7 +36,9 @@ type markSaver struct {
 // heldAnswer waits for a write, whose serial is 0 until the round ends.
 type heldAnswer struct {
 	*wire.Answer
-	serial uint64
+	serial  uint64
+	size    int
+	release func(*wire.Answer)
 }
 
 func newMarkSaver() markSaver {
@@ -49,15 +54,18 @@ func (s *markSaver) hurry(id object.ShelfID) bool {
 	return changed
 }
 
-// holds takes an answer whose mark has been noted, unless that is on disk.
-func (s *markSaver) holds(a *wire.Answer) bool {
-	if a.Mark.Index == 0 || !s.hurry(a.Mark.Shelf) && s.syncing[a.Mark.Shelf] == 0 {
-		return false
+// afterSave releases an answer, whose mark has been noted, once that is on disk. With no room to wait, it releases nil.
+func (s *markSaver) afterSave(a *wire.Answer, release func(*wire.Answer)) {
+	switch {
+	case a.Mark.Index == 0 || !s.hurry(a.Mark.Shelf) && s.syncing[a.Mark.Shelf] == 0:
+		release(a)
+	case len(s.held) < maxHeldAnswers && s.bytes < maxHeldBytes:
+		size := a.Outcome.Size()
+		s.bytes += size
+		s.held = append(s.held, heldAnswer{Answer: a, size: size, release: release})
+	default:
+		release(nil)
 	}
-	if len(s.held) < maxHeldAnswers {
-		s.held = append(s.held, heldAnswer{Answer: a})
-	}
-	return true
 }
 
 // endRound calls write if the table is due. That returns the serial of its write.
@@ -75,16 +83,17 @@ func (s *markSaver) endRound(now time.Duration, write func() uint64) {
 }
 
 // synced releases the answers that waited for the writes up to serial.
-func (s *markSaver) synced(serial uint64, release func(*wire.Answer)) {
+func (s *markSaver) synced(serial uint64) {
 	for id, awaited := range s.syncing {
 		if awaited <= serial {
 			delete(s.syncing, id)
 		}
 	}
 	for len(s.held) > 0 && s.held[0].serial != 0 && s.held[0].serial <= serial {
-		next := s.held[0].Answer
+		next := s.held[0]
 		s.held[0] = heldAnswer{}
 		s.held = s.held[1:]
-		release(next)
+		s.bytes -= next.size
+		next.release(next.Answer)
 	}
 }

@@ -10,8 +10,8 @@ import (
 // Stopping is the detail of a refusal that says nothing of the rest of the cluster.
 const Stopping = "this proxy is stopping; use another"
 
-// Diverting is the detail of a refusal by a proxy that is starved, or needs all its time for the operations that others send it.
-const Diverting = "this proxy is starved, or holds objects that take all its time; use another"
+// Diverting is the detail of a refusal by a proxy that is slow, or needs all its time for the operations that others send it.
+const Diverting = "this proxy has a slow disk, is starved, or holds objects that take all its time; use another"
 
 const catchingUp = "this proxy has just started, and is catching up"
 

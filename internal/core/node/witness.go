@@ -249,8 +249,14 @@ func (w *witness) noteReplicas() {
 	}
 }
 
-// holds takes an answer that must wait for its mark to be on disk.
-func (w *witness) holds(a *wire.Answer) bool { return w.inUse() && w.saver.holds(a) }
+// afterSave is markSaver.afterSave, once marks are in use.
+func (w *witness) afterSave(a *wire.Answer, release func(*wire.Answer)) {
+	if w.inUse() {
+		w.saver.afterSave(a, release)
+	} else {
+		release(a)
+	}
+}
 
 // save adds the table to the round's writes, if it is due.
 func (w *witness) save() {

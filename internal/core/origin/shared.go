@@ -37,6 +37,7 @@ const (
 type SharedReads struct {
 	env      *env.Env
 	router   *locate.Router
+	node     Node
 	requests *tracker
 	learn    func([]object.Key, *wire.Answer)
 
@@ -66,6 +67,8 @@ type sharedBatch struct {
 type asker struct {
 	slots []int
 	done  func(*wire.Answer)
+	// local is set if the answer is used here, and so waits for its mark to be on this proxy's disk.
+	local bool
 }
 
 type seenValue struct {
@@ -75,12 +78,16 @@ type seenValue struct {
 
 // Ask reads some keys at one instant after this call. The question's ReplyTo is ignored.
 func (s *SharedReads) Ask(question *wire.SharedRead, done func(*wire.Answer)) {
+	s.ask(question, asker{done: done, local: true})
+}
+
+func (s *SharedReads) ask(question *wire.SharedRead, who asker) {
 	l := s.line(question.Shelf)
 	if l == nil {
 		l = &sharedLine{shelf: question.Shelf, slots: map[object.Key]int{}, seen: map[object.Key]seenValue{}}
 		s.lines = append(s.lines, l)
 	}
-	l.add(question, done)
+	l.add(question, who)
 	if len(l.next.read.Keys) >= s.env.Scale.Of(batchKeys) || len(l.next.askers) >= s.env.Scale.Of(batchAskers) {
 		s.send(l)
 	}
@@ -88,12 +95,12 @@ func (s *SharedReads) Ask(question *wire.SharedRead, done func(*wire.Answer)) {
 
 // PassOn takes another proxy's shared read, as its hub or as the front.
 func (s *SharedReads) PassOn(m *wire.SharedRead) {
-	s.Ask(m, func(part *wire.Answer) {
+	s.ask(m, asker{done: func(part *wire.Answer) {
 		if part != nil {
 			part.RequestID = m.ReplyTo.RequestID
 			s.env.Send(m.ReplyTo.Proxy, part)
 		}
-	})
+	}})
 }
 
 // Seen is an object's value in the last answer that passed here, and how long ago that was. It is good for a guess only.
@@ -114,7 +121,7 @@ func (s *SharedReads) line(shelf object.ShelfID) *sharedLine {
 	return nil
 }
 
-func (l *sharedLine) add(question *wire.SharedRead, done func(*wire.Answer)) {
+func (l *sharedLine) add(question *wire.SharedRead, who asker) {
 	if l.next == nil {
 		l.next = &sharedBatch{read: wire.SharedRead{Shelf: l.shelf}}
 	}
@@ -133,7 +140,8 @@ func (l *sharedLine) add(question *wire.SharedRead, done func(*wire.Answer)) {
 	read.Stop = max(read.Stop, question.Stop)
 	read.Readers += question.Readers
 	read.Calls += question.Calls
-	l.next.askers = append(l.next.askers, asker{slots, done})
+	who.slots = slots
+	l.next.askers = append(l.next.askers, who)
 }
 
 // Flush sends the batches that are due.
@@ -170,6 +178,7 @@ func (s *SharedReads) send(l *sharedLine) {
 	}
 	holder := s.router.Holder(l.shelf)
 	s.requests.start(nil, resendAfter, func(r *request) {
+		r.shared = true
 		if r.sends == 1 {
 			b.read.Stop, b.read.ReplyTo = stop, s.requests.replyTo(r)
 			s.env.Send(to, &b.read)
@@ -204,6 +213,21 @@ func (s *SharedReads) answered(l *sharedLine, b *sharedBatch, answer *wire.Answe
 		if answer.Places[i].Shelf != 0 {
 			l.remember(key, seenValue{answer.Outcome.Got[i], s.env.Now})
 		}
+	}
+	for _, a := range b.askers {
+		if !a.local {
+			a.done(partOf(answer, a.slots))
+		}
+	}
+	if b.askers = slices.DeleteFunc(b.askers, func(a asker) bool { return !a.local }); len(b.askers) > 0 {
+		s.node.AfterSave(answer, func(saved *wire.Answer) { s.answerHere(b, saved) })
+	}
+}
+
+func (s *SharedReads) answerHere(b *sharedBatch, answer *wire.Answer) {
+	if answer == nil || s.env.View.IsLost(answer.Shelf) {
+		b.fail()
+		return
 	}
 	for _, a := range b.askers {
 		a.done(partOf(answer, a.slots))

@@ -45,3 +45,15 @@ func TestMarksOutlastARestart(t *testing.T) {
 		t.Errorf("it has %+v", contents.Marks)
 	}
 }
+
+func TestOnlyTheLatestMarksWaitForAStalledDisk(t *testing.T) {
+	var stalled Store // it has no committer
+	var marks wire.KnownMarks
+	for index := range uint64(3) {
+		marks = wire.KnownMarks{{Mark: object.Mark{Shelf: 2, Term: 3, Index: index + 1}}}
+		stalled.Append(index+1, []replica.Write{{Marks: marks}}, nil)
+	}
+	if !reflect.DeepEqual(stalled.inbox, inbox{serial: 3, marks: marks}) {
+		t.Errorf("what waits is %+v", stalled.inbox)
+	}
+}
