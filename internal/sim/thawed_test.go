@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // In these stories some machines are frozen with all their clocks while their shelf is recovered, and thaw cut off.
@@ -183,6 +184,22 @@ func TestAThawedMajorityDoesNotServeThoughAllClocksWereAhead(t *testing.T) {
 			}
 		}
 		return voter.FreezeAllClocks()
+	})
+	m.expectNoService()
+}
+
+// The client's dates agree with the old shelf's clocks, so nothing shows the freeze.
+func TestAThawedMajorityDoesNotServeAClientThatWasFrozenWithIt(t *testing.T) {
+	if knownbug.Fails(t, 1254, "the old shelf reads 1") {
+		return
+	}
+	m := newLostShelf(t, 6)
+	m.recoverWhileStopped(m.voters[:3], m.voters[:3], func(voter *Machine) func() {
+		frozenAt, thaw := m.Wall(), voter.FreezeAllClocks()
+		return func() {
+			voter.Backdated = time.Duration(m.Wall()-frozenAt) * time.Millisecond
+			thaw()
+		}
 	})
 	m.expectNoService()
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/dev/loopback"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // These tests run Debian's nginx and haproxy. In a configuration, ADDRESS stands for where it listens.
@@ -187,6 +188,34 @@ func TestAWriteThatABalancerSendsTwiceIsNeverCalledRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The test stands in for a resender at the proxy's own address, which adds no header: it sends the same bytes to two proxies.
+func TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, 1170, `(?s)without an ID has run, and is called refused.*with an ID has run, and is called refused.*of Fletch's clients has run, and is called refused`) {
+		return
+	}
+	c := startSmall(t, 3, 2)
+	good, cutOff := c.Process("seoul-1"), c.Process("osaka-2")
+	check(t, c.Isolate(within(t), cutOff))
+	const path = "/v1/objects/k@seoul"
+	sendTwice := func(whose string, headers ...string) {
+		eventually(t, func() error {
+			first := send(t, c.Token, "PUT", good.URL+path, "1", headers...)
+			second := send(t, c.Token, "PUT", cutOff.URL+path, "1", headers...)
+			if first.status != 200 || second.status != 503 {
+				return fmt.Errorf("the copies get %s and %s", first.body, second.body)
+			}
+			if second.Outcome == "refused" {
+				t.Errorf("a write %s has run, and is called refused", whose)
+			}
+			return nil
+		})
+	}
+	sendTwice("without an ID", "Fletch-Timeout", "1s")
+	sendTwice("with an ID", "Fletch-Timeout", "1s", "Idempotency-Key", client.NewID())
+	sendTwice("of Fletch's clients", "Fletch-Timeout", "1s", "Idempotency-Key", client.NewID(), "Fletch-Target", path)
 }
 
 const pythonKeys = `
