@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -102,5 +103,27 @@ func TestARunningFollowerNoticesThatItsTableIsEmptied(t *testing.T) {
 	psql(t, url, "TRUNCATE orders")
 	if err := keep("c"); err == nil {
 		t.Error("the follower goes on with an empty table")
+	}
+}
+
+func TestARunningFollowerTakesADeleteOrADropForAGap(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	for name, loss := range map[string]string{"a": "DELETE FROM a", "b": "DROP TABLE b"} {
+		table, err := follow.ToPostgres(url, name, "the test", time.Hour)
+		check(t, err)
+		_, err = table.Resume(t.Context())
+		check(t, err)
+		check(t, table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "1", Changes: []client.FeedChange{{Key: "k", Version: 1, Value: []byte("1")}}}}))
+		psql(t, url, loss)
+		for end := time.Now().Add(time.Minute); err == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			err = table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "1"}})
+		}
+		if _, passing := errors.AsType[follow.Passing](err); !passing {
+			t.Errorf("after %s a step ends with %v", loss, err)
+		} else if _, err := table.Resume(t.Context()); !follow.IsGap(err) {
+			t.Errorf("after %s it resumes with %v", loss, err)
+		}
+		check(t, table.Close())
 	}
 }

@@ -31,11 +31,13 @@ type linesState struct {
 	InSnapshot bool   `json:"in_snapshot"`
 	// Bytes is the length of the file at that cursor.
 	Bytes int64 `json:"bytes"`
-	// Head is how the file begins, by which it is told from any other. It is saved before it is written.
+	// Tail is how the file ends there, by which it is told from any other. Those of one feed's followers begin alike.
+	Tail []byte `json:"tail,omitempty"`
+	// Head stands in for that during a file's first page. It is saved before it is written.
 	Head []byte `json:"head,omitempty"`
 }
 
-const headBytes = 256
+const sampleBytes = 256
 
 // ToPipe writes a page and then saves its cursor, if it is told where. So after a crash that page may come again.
 // Source says in any words which changes these are, and must be the same in each run.
@@ -83,32 +85,44 @@ func (l *Lines) Resume(context.Context) (string, error) {
 	case err != nil:
 		return "", err
 	case info.Size() == 0: // the last file has been moved away
-		l.state.Bytes, l.state.Head = 0, nil
+		l.state.Bytes, l.state.Tail, l.state.Head = 0, nil, nil
 		return l.state.Cursor, statefile.Write(l.statePath, l.state)
 	case l.state.Cursor == "" && !statefile.Exists(l.statePath):
 		return "", fmt.Errorf("%s is not empty, and there is no cursor for it in %s", l.file.Name(), l.statePath)
 	case info.Size() < l.state.Bytes:
 		return "", fmt.Errorf("%s is shorter than %s says", l.file.Name(), l.statePath)
 	}
-	if err := l.checkHead(); err != nil {
+	if err := l.checkOwn(); err != nil {
 		return "", err
 	}
 	return l.state.Cursor, l.file.Truncate(l.state.Bytes)
 }
 
-// checkHead refuses a file that is not the one to which the cursor belongs.
-func (l *Lines) checkHead() error {
-	head, err := io.ReadAll(io.NewSectionReader(l.file, 0, headBytes))
-	if err != nil {
-		return err
+// checkOwn refuses a file that is not the one to which the cursor belongs. The followers of 4fe11fcb saved no tail.
+func (l *Lines) checkOwn() error {
+	known, at := l.state.Tail, l.state.Bytes-int64(len(l.state.Tail))
+	if l.state.Bytes == 0 {
+		known, at = l.state.Head, 0
 	}
-	if l.state.Head == nil { // the followers of 4fe11fcb saved none
-		l.state.Head = head[:min(int64(len(head)), l.state.Bytes)]
-	}
-	if common := min(len(head), len(l.state.Head)); common == 0 || !bytes.Equal(head[:common], l.state.Head[:common]) {
+	found, err := l.read(at, int64(len(known)))
+	if err == nil && (!bytes.HasPrefix(known, found) || l.state.Bytes == 0 && len(known) == 0) {
 		return fmt.Errorf("%s is not the file whose cursor is in %s: move it away, or name another", l.file.Name(), l.statePath)
 	}
-	return nil
+	return err
+}
+
+func (l *Lines) read(at, most int64) ([]byte, error) {
+	return io.ReadAll(io.NewSectionReader(l.file, at, most))
+}
+
+// markEnd syncs the file, and notes where and how it ends.
+func (l *Lines) markEnd() (err error) {
+	if l.state.Bytes, err = l.file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	l.state.Head = nil
+	l.state.Tail, err = l.read(max(l.state.Bytes-sampleBytes, 0), sampleBytes)
+	return errors.Join(err, l.file.Sync())
 }
 
 // Keep implements Destination.
@@ -121,8 +135,7 @@ func (l *Lines) Keep(_ context.Context, step Step) (err error) {
 	}
 	l.state.Cursor, l.state.InSnapshot = step.Cursor, step.Snapshot
 	if l.file != nil {
-		l.state.Bytes, err = l.file.Seek(0, io.SeekEnd)
-		err = errors.Join(err, l.file.Sync())
+		err = l.markEnd()
 	}
 	if err != nil || l.statePath == "" {
 		return err
@@ -151,7 +164,7 @@ func (l *Lines) write(step *Step) error {
 		}
 	}
 	if l.file != nil && l.state.Bytes == 0 && text.Len() > 0 {
-		l.state.Head = bytes.Clone(text.Bytes()[:min(text.Len(), headBytes)])
+		l.state.Head = bytes.Clone(text.Bytes()[:min(text.Len(), sampleBytes)])
 		if err := statefile.Write(l.statePath, l.state); err != nil {
 			return err
 		}

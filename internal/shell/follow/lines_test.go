@@ -35,3 +35,33 @@ func TestAFollowerCutsOnlyItsOwnFile(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileIsKnownByTheLinesBeforeItsCursor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "orders.jsonl")
+	// Each letter is a page, and a dash empties the file as logrotate's copytruncate does.
+	run := func(path, steps string) error {
+		lines, err := ToFile(path, path+".cursor", "the test")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = lines.Resume(t.Context())
+		for step := range strings.SplitSeq(steps, "") {
+			page := client.FeedPage{Cursor: step, Changes: []client.FeedChange{{Key: strings.Repeat(step, 300), Version: uint64(step[0])}}}
+			if step == "-" {
+				err = errors.Join(err, os.Truncate(path, 0))
+			} else {
+				err = errors.Join(err, lines.Keep(t.Context(), Step{FeedPage: page}))
+			}
+		}
+		return errors.Join(err, lines.Close())
+	}
+	if err := errors.Join(run(path, "a-bc"), run(path, "d")); err != nil {
+		t.Errorf("its own file: %v", err)
+	}
+	if err := errors.Join(run(path+"1", "ab"), run(path+"2", "acb"), os.Rename(path+"2", path+"1")); err != nil {
+		t.Fatal(err)
+	}
+	if run(path+"1", "") == nil {
+		t.Error("it cuts the file of another follower, which begins like its own")
+	}
+}

@@ -35,6 +35,7 @@ type Table struct {
 	inSnapshot bool
 	whole      bool   // false from the discovery that rows are gone until the next step
 	storage    string // as storageOfTables was when the rows were counted
+	recountAt  time.Time
 	forgot     time.Time
 }
 
@@ -134,8 +135,11 @@ var errOvertaken = refusal{errors.New("another follower is writing to this table
 
 // Keep implements Destination.
 func (t *Table) Keep(ctx context.Context, step Step) error {
+	const noSuchTable = "42P01"
 	err := pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error { return t.keep(ctx, tx, &step) })
-	if err != nil {
+	if said, ok := errors.AsType[*pgconn.PgError](err); ok && said.Code == noSuchTable {
+		return Passing{t.judge(err)} // Resume sees to it
+	} else if err != nil {
 		return t.judge(err)
 	}
 	t.cursor, t.inSnapshot, t.whole = step.Cursor, step.Snapshot, true

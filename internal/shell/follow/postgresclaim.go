@@ -5,8 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+)
+
+// A running follower counts its rows again after recountEvery, or after so many times as long as the last count took.
+const (
+	recountEvery = 5 * time.Second
+	recountRest  = 100
 )
 
 // ownTable is one of a follower's four.
@@ -111,27 +118,29 @@ func (t *Table) makeTables(ctx context.Context, tx pgx.Tx) (madeAny bool, _ erro
 // countRows compares the rows with the record.
 func (t *Table) countRows(ctx context.Context, tx pgx.Tx) (lacksRows bool, _ error) {
 	var surplus int64
+	began := time.Now()
 	if err := tx.QueryRow(ctx, t.sql(`SELECT `+rowsKept+` - objects, (`+storageOfTables+`) FROM T_cursor`)).Scan(&surplus, &t.storage); err != nil {
 		return false, err
 	}
+	t.recountAt = time.Now().Add(max(recountEvery, recountRest*time.Since(began)))
 	if surplus > 0 {
 		return false, t.othersRows()
 	}
 	return surplus < 0, nil
 }
 
-// checkStorage notices a table that is emptied under a running follower, without the cost of a count at every step.
+// checkStorage notices rows that go under a running follower, without the cost of a count at every step.
 func (t *Table) checkStorage(ctx context.Context, tx pgx.Tx) error {
 	if _, err := tx.Exec(ctx, t.sql(`LOCK T, T_loading, T_deleted IN ACCESS SHARE MODE`)); err != nil {
 		return err
 	}
 	var storage string
-	if err := tx.QueryRow(ctx, t.sql(storageOfTables)).Scan(&storage); err != nil || storage == t.storage {
+	if err := tx.QueryRow(ctx, t.sql(storageOfTables)).Scan(&storage); err != nil || storage == t.storage && time.Now().Before(t.recountAt) {
 		return err
 	}
 	lacksRows, err := t.countRows(ctx, tx)
 	if lacksRows {
-		return fmt.Errorf("the table %s has been emptied", t.name) // which judge lets pass, so that Resume sees to it
+		return fmt.Errorf("the table %s has lost rows", t.name) // which judge lets pass, so that Resume sees to it
 	}
 	return err
 }
