@@ -109,8 +109,9 @@ func (s *Store) allHaveLongHad(a *atlas.Atlas, st *stream) bool {
 }
 
 // stuck reports whether this proxy can neither keep more of a stream, nor leave that to the others.
+// Their silence counts only once they have had some rounds to answer.
 func (s *Store) stuck(a *atlas.Atlas, st *stream) bool {
-	return (s.disk.failing || s.disk.spare < -overdrawn) && st != nil && len(st.held) > 0 && !s.young(st) && !s.mostHave(a, st, nil, 0)
+	return (s.disk.failing || s.disk.spare < -overdrawn) && st != nil && len(st.held) > 0 && st.offeredFor > vouchLasts && !s.mostHave(a, st, nil, 0)
 }
 
 // young reports whether a stream has begun so lately that no keeper may have vouched yet. They have all made it from their logs.

@@ -95,6 +95,9 @@ func (s *Store) beginRound(a *atlas.Atlas, self object.ProxyID, now object.Milli
 		st.learn(Horizon{st.start(), max(now, s.past)})
 		if offer := st.offer(a); len(st.held)+len(st.owed) > 0 || offer.Horizon != nil {
 			offers = append(offers, offer)
+			st.offeredFor++
+		} else {
+			st.offeredFor = 0
 		}
 		st.offerEnd = head.Length
 	}

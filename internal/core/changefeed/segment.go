@@ -46,6 +46,7 @@ type segment struct {
 	blocks   []block       // of a sealed segment, only while it is being read
 	used     bool          // it has been read since its blocks were last considered
 	opened   object.Millis // when it got its first block
+	grewIn   round         // when it got its last block, or 0 if that was before this run
 	unsynced bool
 	damaged  bool
 	torn     bool          // a write has failed, so its file may go on beyond its size

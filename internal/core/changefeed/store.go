@@ -90,6 +90,8 @@ type stream struct {
 	copies map[object.ProxyID]vouch
 	// born is the round after its first record was made here, and keptIn the last in which this proxy may have been its keeper.
 	born, keptIn round
+	// offeredFor counts the rounds in a row in which it has been offered.
+	offeredFor round
 	// offerEnd is how far the replica here had come a round ago. Later records are still on their way to the others' logs.
 	offerEnd uint64
 }

@@ -435,3 +435,34 @@ func BenchmarkRecordingACheckout(b *testing.B) {
 		}
 	}
 }
+
+func TestALowDiskIsStuckOnlyOnceItsOffersHaveFailed(t *testing.T) {
+	b := newBench(t)
+	b.fill(0, 10)
+	_ = b.maintain(0)
+	b.restart()
+	_ = b.maintain(-overdrawn - 1)
+	for range vouchLasts + 1 {
+		if b.offered(10).Stuck {
+			t.Fatalf("it has writes refused in round %d after its start", b.round)
+		}
+		b.vouchedBy()
+	}
+	if !b.offered(10).Stuck {
+		t.Error("it lets writes go on, though nobody vouches")
+	}
+}
+
+func TestARecordOfTheFutureGoesOnceItHasBeenKeptLongEnough(t *testing.T) {
+	b := newBench(t)
+	b.add(theStream, 0, &Record{At: 2e12}, b.limit)
+	for kept := time.Duration(0); kept < time.Hour+10*time.Second; kept += OfferEvery {
+		b.vouchedBy()
+		if _ = b.maintain(0); kept <= time.Hour && b.Sizes()[theStream.Feed] == 0 {
+			t.Fatalf("it is gone after %v", kept)
+		}
+	}
+	if b.Sizes()[theStream.Feed] > 0 {
+		t.Error("it outlasts its feed's hour")
+	}
+}

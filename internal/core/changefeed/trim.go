@@ -50,20 +50,25 @@ func (s *Store) oldestFirst(picks func(*segment) bool) []*segment {
 }
 
 // expired lists the segments that are older than their feeds keep, by a time that has surely come.
-// One that is dated in the future is at least as old as those that follow it.
+// One that is dated in the future is at least as old as those that follow it, and as the rounds that it has spent here.
 func (s *Store) expired(a *atlas.Atlas, now object.Millis) (old []*segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, st := range s.sorted() {
 		feed, earlier := a.Feed(st.id.Feed), len(old)
 		for _, seg := range slices.Backward(st.segments) {
-			if feed != nil && min(now, s.past)-seg.newest > keep(feed) || seg.newest > now && len(old) > earlier {
+			if feed != nil && min(now, s.past)-seg.newest > keep(feed) || seg.newest > now && (len(old) > earlier || s.outstays(seg, feed)) {
 				old = append(old, seg)
 			}
 		}
 	}
 	slices.Reverse(old)
 	return old
+}
+
+// outstays reports whether this run has had a segment for as long as its feed keeps any. Its caller has the lock.
+func (s *Store) outstays(seg *segment, feed *atlas.Feed) bool {
+	return feed != nil && s.round > seg.grewIn+1+round(feed.Keep/OfferEvery)
 }
 
 func (s *Store) drop(seg *segment, forGood bool) error {

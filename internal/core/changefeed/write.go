@@ -86,6 +86,7 @@ func (s *Store) write(w waiting) error {
 	seg.size += int64(len(s.writer.scratch))
 	seg.End, seg.newest = r.End, max(seg.newest, r.newest)
 	seg.unsynced, s.disk.failing = true, false
+	seg.grewIn = s.round
 
 	w.First, w.records = r.End, w.records[len(r.records):] // more may have been added meanwhile
 	w.of.unwritten = slices.DeleteFunc(w.of.unwritten, func(r *run) bool { return r.Empty() })
