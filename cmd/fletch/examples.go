@@ -30,7 +30,9 @@ func restoreOverExamples(ctx context.Context, c *client.Client, source *backup.S
 	}
 	if err = deleteExamples(ctx, c, examples); err == nil {
 		options.JustEmptied = true
-		restore, err = source.Restore(ctx, c, options)
+		if restore, err = source.Restore(ctx, c, options); client.OutcomeOf(err) != client.Refused {
+			return restore, err // it may have ended, and the examples would then be mixed with its objects
+		}
 	}
 	if err != nil && restore.Stage == "" {
 		err = errors.Join(err, putExamplesBack(context.WithoutCancel(ctx), c, examples))

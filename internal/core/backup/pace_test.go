@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/flow"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -37,4 +38,31 @@ func TestARestoreSendsAShelfNoMoreThanItsWindow(t *testing.T) {
 	}
 	unconfirmed.End()
 	s.Await("the restore", func() bool { return r.Done })
+}
+
+// The object alone takes a second to cross a link of 2 Mbit/s, and as long again to reach the other voters.
+func TestARestoreSendsNoPieceAgainThatIsStillOnItsWay(t *testing.T) {
+	if knownbug.Fails(t, 1264, `the piece has been sent`) {
+		return
+	}
+	s, sends := story.Sized(t, 3, 2), map[object.Key]int{}
+	story.Watch(s, func(m story.Sent[*wire.RestoreRequest]) bool {
+		if m.From.ID() == m.Message.ReplyTo.Proxy {
+			sends[m.Message.Objects[0].Key]++
+		}
+		return false
+	})
+	story.Intercept(s, func(story.Sent[*wire.RestoreResponse]) bool { return true })
+	b := &sim.Backup{}
+	for n := range 4 {
+		b.Objects = append(b.Objects, wire.Restored{Key: object.Key(fmt.Sprint(n)), Value: fmt.Appendf(nil, "%q", strings.Repeat("x", object.MaxValueBytes-2))})
+	}
+	s.StartRestore(b)
+	s.Await("the first piece", func() bool { return len(sends) > 0 })
+	s.Advance(1500 * time.Millisecond)
+	for _, n := range sends {
+		if n > 1 {
+			t.Fatalf("the piece has been sent %d times", n)
+		}
+	}
 }

@@ -123,7 +123,7 @@ func NewSalvage(a *atlas.Atlas, remnants []*Remnant) *Salvage {
 	return s
 }
 
-// Merge yields the objects in the order of their keys. Lost is told each name that its bucket lists, and of which no copy is left.
+// Merge yields the objects in the order of their keys. Lost is told each name that was in use, and of which no copy is left.
 func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err error) {
 	var cursors cursors
 	for _, part := range s.sources {
@@ -137,7 +137,7 @@ func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err er
 		}
 		switch best := found.salvaged(); {
 		case err != nil:
-		case best == nil && found.inUse:
+		case found.isLost(best):
 			lost(found.key)
 		case best.carries():
 			best.FollowUps = object.FailCalls(best.FollowUps, "its cluster was lost and has been salvaged, so it may have run already")
@@ -170,6 +170,15 @@ func (c *copies) salvaged() *Entry {
 		plan = nil
 	}
 	return newer(newer(plan, log), newer(c.newest[bystander], c.newest[ended]))
+}
+
+// isLost reports whether a name must be reported, given the copy to keep. A plan has a stub for each name that it
+// has lost, and the stub of a shelf that has ended may be from before the name was used again.
+func (c *copies) isLost(best *Entry) bool {
+	if best == nil {
+		return c.inUse
+	}
+	return !best.carries() && (best == c.newest[planned] || best == c.newest[ended] && c.inUse)
 }
 
 func (r Rank) unleapt() Rank { return rankOf(object.Moves(r>>1).Unleapt(), r&1 == 1) }

@@ -116,3 +116,31 @@ func TestASalvageClaimsNoMoment(t *testing.T) {
 		t.Errorf("it has %v, as of %v", values, source.At)
 	}
 }
+
+// Bugs 1261 and 1263. Shelf 1 had the key last, and has no replica. Shelf 2 has its bucket, and shelf 3 a stub.
+func TestAStubThatProvesNothingHidesNoLossFromASalvage(t *testing.T) {
+	const key = object.Key("k")
+	for name, c := range map[string]struct {
+		listed atlas.Shelf
+		stub   replica.Saved
+	}{
+		"an unpublished plan": {atlas.Shelf{ID: 3}, replicaWith(3, 1, []atlas.Source{{Shelf: 1}}, &object.Object{Key: key, Moves: 1<<40 + 5})},
+		"a retired shelf":     {atlas.Shelf{ID: 3, State: atlas.Retired, Successor: 1}, replicaWith(3, 1, nil, &object.Object{Key: key, Moves: 4})},
+	} {
+		a := &atlas.Atlas{Format: format.At(2), Shelves: []atlas.Shelf{{ID: 1, State: atlas.Lost, Stranded: true}, {ID: 2, State: atlas.Open}, c.listed}}
+		listing := replicaWith(2, 1, nil)
+		state := listing.Snapshot.Decoded.(*shelf.State)
+		state.Apply(&shelf.Change{Revive: &shelf.Revival{
+			Buckets: []shelf.PackedBucket{{ID: key.Bucket()}}, Names: []object.Arrow{{Key: key, Place: object.Place{Shelf: 1, Moves: 5}}},
+		}})
+		state.Recovery = nil
+		dest, err := Open(t.TempDir())
+		must(t, err)
+		replicas := []replica.Saved{listing, c.stub}
+		_, losses, err := Salvage(t.Context(), []string{"folder"}, func(string) (*atlas.Atlas, []replica.Saved, error) { return a, replicas, nil }, dest)
+		must(t, err)
+		if losses.NameCount != 1 || losses.Names[0] != key {
+			t.Errorf("beside %s, the losses are %+v", name, losses)
+		}
+	}
+}

@@ -79,3 +79,17 @@ func TestDamagedUTF16IsAnError(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1260. Whatever the size of a buffer, one of these texts has a character across its end.
+func TestLongUTF16IsNotSplitWithinACharacter(t *testing.T) {
+	for n := range 2 {
+		encoded := "\xff\xfe" + strings.Repeat("a\x00", n) + strings.Repeat("\x3c\xd8\xab\xdf", 5000)
+		path := filepath.Join(t.TempDir(), "text")
+		if err := os.WriteFile(path, []byte(encoded), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if text, err := ReadFile(path); string(text) != strings.Repeat("a", n)+strings.Repeat("\U0001f3ab", 5000) {
+			t.Errorf("after %d letters, the text is not decoded: %v", n, err)
+		}
+	}
+}

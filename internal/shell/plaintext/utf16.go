@@ -29,12 +29,11 @@ func (w *wholeUTF16) Transform(dst, src []byte, atEOF bool) (nDst, nSrc int, err
 	if !w.begun {
 		*w = wholeUTF16{true, byteOrders[string(src[:min(2, len(src))])]}
 	}
-	whole := len(src)
+	n, fits := copy(dst, src), len(src) <= len(dst)
 	if w.order != nil {
-		whole, err = w.span(src, atEOF)
+		n, err = w.span(src[:n], atEOF && fits)
 	}
-	n := copy(dst, src[:whole])
-	if n < whole {
+	if !fits && !errors.Is(err, ErrDamaged) {
 		err = transform.ErrShortDst
 	}
 	return n, n, err
