@@ -14,3 +14,5 @@ It came with the fix of bug 1120, and was never released.
 **Test.** `TestAStubThatProvesNothingHidesNoLossFromASalvage`.
 
 **Cost.** A key that stayed deleted is named too, if its bucket still lists it, as before that fix.
+
+**What is left.** A stub on an old replica of a shelf that is still open hides such a key too, as it always has. The later write is then lost unnamed, like any other that the replica lacks.
