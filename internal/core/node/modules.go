@@ -11,6 +11,7 @@ import (
 )
 
 // modulesPart says how much memory compiled modules may take: one part in so many of the share for data, and beside that.
+// They also borrow what data leaves free, since each compiling holds up the whole proxy.
 const modulesPart = 4
 
 // modules compiles the atlas's procedures as they are needed.
@@ -32,13 +33,29 @@ func (m modules) find(e *env.Env, name string, share int) (module *procedure.Mod
 	}
 	found := m[name]
 	if found == nil || found.version != deployed.Version {
-		m.trim(e, share/modulesPart)
+		m.trim(e, roomForModules(e, share))
 		found = &compiled{version: deployed.Version}
 		found.module, _ = procedure.Compile(name, deployed.Source) // the API has refused any that does not compile
 		m[name] = found
 	}
 	found.usedAt = e.Now
 	return found.module, found.version
+}
+
+// roomForModules is 0 if there is no limit.
+func roomForModules(e *env.Env, share int) int { return share/modulesPart + min(e.SpareMemory, share) }
+
+// giveWay returns what was borrowed, as data grows.
+func (m modules) giveWay(e *env.Env, share int) {
+	taken, largest := 0, 0
+	for _, kept := range m {
+		if kept.module != nil {
+			taken, largest = taken+kept.module.Size(), max(largest, kept.module.Size())
+		}
+	}
+	if room := roomForModules(e, share); room > 0 && taken-largest > room {
+		m.trim(e, room)
+	}
 }
 
 // trim forgets those that have been replaced or removed, and those used longest ago that do not fit.

@@ -2,11 +2,15 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // tableModule takes at least tableBytes.
@@ -48,5 +52,44 @@ func TestCompiledModulesKeepToTheirPartOfTheMemory(t *testing.T) {
 		if again, _ := m.find(e, "m0", share); again != busy {
 			t.Fatal("a module that is in use was compiled again")
 		}
+	}
+}
+
+// compiledTwice calls all modules in turn, twice, and counts those that it has had to compile again.
+func compiledTwice(m modules, e *env.Env, share int) (count int) {
+	first := map[string]*procedure.Module{}
+	for _, deployed := range slices.Concat(e.View.Modules, e.View.Modules) {
+		e.Now += time.Millisecond
+		module, _ := m.find(e, deployed.Name, share)
+		if earlier := first[deployed.Name]; earlier != nil && earlier != module {
+			count++
+		}
+		first[deployed.Name] = module
+	}
+	return count
+}
+
+func TestCompiledModulesBorrowWhatDataLeavesFree(t *testing.T) {
+	const fit = 4
+	m, e := modules{}, withModules(2*fit, tableModule, 1)
+	one, _ := m.find(e, "m0", 0)
+	share := modulesPart * fit * one.Size()
+	e.SpareMemory = budget.Spare(0, share)
+	if count := compiledTwice(m, e, share); count > 0 {
+		t.Errorf("an empty proxy has compiled %d modules again", count)
+	}
+	e.SpareMemory = 0
+	if m.giveWay(e, share); len(m) > fit {
+		t.Errorf("a full proxy keeps %d modules", len(m))
+	}
+}
+
+func TestModulesThatDoNotFitAreNotCompiledForEveryCall(t *testing.T) {
+	if knownbug.Fails(t, 1273, `calls has compiled its module again`) {
+		return
+	}
+	const fit = 4
+	if count := compiledTwice(modules{}, withModules(2*fit, tableModule, 1), modulesPart*fit*tableBytes); count == 2*fit {
+		t.Errorf("each of %d calls has compiled its module again", count)
 	}
 }
