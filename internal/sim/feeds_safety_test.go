@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func (s *feedStory) keepers() []*Machine {
@@ -283,5 +284,41 @@ func TestACursorBeyondARewoundShelfHasAGapAtOnce(t *testing.T) {
 			s.Advance(time.Second)
 			s.finish(k, 3, changefeed.Rewound)
 		})
+	}
+}
+
+func TestADeadProxyThatLeavesHoldsUpNoConsumer(t *testing.T) {
+	if knownbug.Fails(t, 1231, "the consumer waits at its gap") {
+		return
+	}
+	s := newFeedStory(t, time.Minute, roomyFeed)
+	k := s.sleeper(ConsumerOptions{})
+	s.write("osaka-1", 3)
+	s.Advance(75 * time.Second)
+	dead := s.where(func(m *Machine) bool { return !slices.Contains(s.keepers(), m) })[0]
+	crashAll([]*Machine{dead})
+	s.Advance(15 * time.Second)
+	s.Command("osaka-1", atlas.Command{Leave: []string{dead.Name}})
+	s.Advance(time.Second)
+	k.Paused, k.through = false, s.keepers()
+	s.Advance(20 * time.Second)
+	s.require(len(k.Gaps) > 0, "the consumer waits at its gap for %s", dead)
+}
+
+// The machines stay up, and so could tell how long their proxies have been stopped.
+func TestAStopOfAllProxiesCountsTowardAFeedsKeep(t *testing.T) {
+	if knownbug.Fails(t, 1235, "still has the changes") {
+		return
+	}
+	s := newFeedStory(t, time.Minute, roomyFeed)
+	s.write("osaka-1", 3)
+	crashAll(s.machines)
+	s.Advance(10 * time.Minute)
+	for _, m := range s.machines {
+		m.Restart()
+	}
+	s.Advance(20 * time.Second)
+	for _, m := range s.keepers() {
+		s.require(m.FeedBytes() == 0, "%s still has the changes", m)
 	}
 }

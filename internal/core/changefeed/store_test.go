@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // memory implements Files. Once it has made so many changes as it has power for, all others fail.
@@ -464,5 +465,25 @@ func TestARecordOfTheFutureGoesOnceItHasBeenKeptLongEnough(t *testing.T) {
 	}
 	if b.Sizes()[theStream.Feed] > 0 {
 		t.Error("it outlasts its feed's hour")
+	}
+}
+
+func TestARecordThatItsFeedHasDroppedIsOwedNoLonger(t *testing.T) {
+	if knownbug.Fails(t, 1236, "still owed") {
+		return
+	}
+	debtor, veteran, newcomer := newBench(t), newBench(t), newBench(t)
+	debtor.stream(theStream).owed = spans{{0, 1}}
+	veteran.fill(0, 1)
+	for range 2 * time.Hour / OfferEvery {
+		offers, round := debtor.beginRound(debtor.atlas, 1, debtor.now)
+		for i := range offers {
+			debtor.noteReply(&offers[i], round, 2, veteran.reply(veteran.atlas, &offers[i]))
+			debtor.noteReply(&offers[i], round, 3, newcomer.reply(newcomer.atlas, &offers[i]))
+		}
+		_, _, _ = debtor.maintain(0), veteran.maintain(0), newcomer.maintain(0)
+	}
+	if !debtor.hasSynced(theStream.Shelf, 0) {
+		t.Error("it is still owed, an hour after it has expired")
 	}
 }
