@@ -511,3 +511,21 @@ This goes up to d5a93777. Somebody who had not made them read the changes in bot
 | The audit's scenario `feed` | Its checks judge the record, and also demand each change once, as it was acknowledged. The copy is compared with the record's last reading, and not with fresh reads. Judged only by its author |
 | The tests of held plans | With its survivor given up, a held plan must now end with both logs' writes, where the better log had to go ([bug 417](bug-417-a-plan-in-doubt-hides-a-better-log.md)). A plan names the best log of each shelf. `TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog` now doctors the plan's sources as a planner of format 2 would name them, and has lost its case that gave up the better log |
 | `TestRealRestoredVotersStopAndSayWhy` | It starts over with a new cluster if its origin has become a voter, and the new value is served. It still passes only on a shelf that stops and says why ([bug 1281](bug-1281-a-tests-witness-becomes-a-voter.md)). Judged only by its author |
+
+## After 4fe11fcb
+A tester who had not made the change read each of these, but for the last.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestABadNetworkStopsNothing` | One large write crosses the way that loses large packets. Without it, half of the runs met no fault, and failed for want of a warning | as strict |
+| `TestRealRestoredVotersStopAndSayWhy` | It starts over if its witness has become a voter | as strict |
+| `TestUpgradeUnderLoadAndBackFailsNoOperation` | An old program advises only the version after its own | as strict |
+| The tests of a full disk, of a recovery's gap and of reverts in feeds; the simulator's checkpoints | They follow the new rules. Some had started before their feed | as strict, or stricter |
+| The tests of an empty list of keys, and of an erasure's wait | Each had lost a check, which is back | as strict |
+| The tests of forgotten commands | 1,100 commands for 300, since the atlas remembers more | as strict |
+| `TestUpgradesUnderFaults` | 16 seeds from two versions, for 8 from one | broader, but four seeds no longer start from version 1, and its guard is pooled |
+| `TestSpeculationCostsOnlyTime` | 8 seeds for 4 | as strict on answers, looser on whether anything ran ahead |
+| `TestTheCrewAnswersAsTheServerDoes` | A connection's first request takes a new way | it no longer compares that request |
+| `TestLongRequestsThatNeverEndKeepNoWatchOut` | Another probe | one of its three checks can no longer fail |
+| The stories of held plans | The better log's value must win | stricter, but version 2 has lost one case |
+| `TestUnderPullAHotObjectStarvesNoneOfItsWriters` | Expected to fail, as [bug 1341](bug-1341-a-rush-under-pull-starves-writers.md) | weaker until that is mended |

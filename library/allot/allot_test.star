@@ -156,3 +156,10 @@ def test_prices_arrive_at_a_copy_that_was_imported_from_another_cluster(t):
         t.call("shop.reprice", write = [PRICES], args = {"tiers": [price]})
     t.advance()
     t.equal([buy(t, region, 1).result["total"] for region in REGIONS], [9500] * 3)
+
+def test_a_copy_from_another_cluster_takes_prices_whatever_its_version(t):
+    for lead in range(3):
+        t.put(copy("sydney"), dict(t.get(copy("sydney")), tiers = [13], as_of = t.version(PRICES) + lead))
+        t.call("allot.open_event", write = [PRICES], args = {"regions": REGIONS})
+        t.advance()
+        t.equal(buy(t, "sydney", 1).result["total"], 9000)

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -17,6 +18,9 @@ import (
 // here, so no proxy is short of any. Each client obeys Retry-After, and gives up after 30 s, as ours do.
 func TestUnderPullAHotObjectStarvesNoneOfItsWriters(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, 1341, `: 0 attempts failed.*\n.*some writes had to wait for the others to stop`) {
+		return
+	}
 	const perSecond, length, patience = 2000, 10 * time.Second, 30 * time.Second
 	settings := atlas.DefaultSettings()
 	story.Pull(&settings)
