@@ -8,8 +8,8 @@ Found by: a test of joins and certificates from outside
 
 **Cause.** A seed without the token's authority counted as a final refusal. A joiner cannot tell such a seed from one of another cluster.
 
-**Fix.** That ends a join only once every seed has shown it. All 8 then joined.
+**Fix.** That ends a join only once every seed has shown it, or the others have had two attempts' time. All 8 then joined. A first fix had no such time, so a wrong token and a dead seed kept a proxy trying for ever. `TestAStolenAndLostKeyIsReplaced` caught that.
 
 **Test.** `TestJoiningEndsForAnotherAuthorityOnlyIfEverySeedHasOne`.
 
-**Cost.** With a wrong token and a seed that does not answer, a proxy keeps trying, and logs the mismatch every 5 s. If all its seeds have missed the rotation, it still exits.
+**Cost.** With a wrong token and a seed that does not answer, a proxy exits that much later. If all its seeds have missed the rotation, it still exits.

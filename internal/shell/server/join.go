@@ -66,7 +66,7 @@ func probe(addrs ...string) error {
 
 // askSeeds goes round the seeds until one admits or refuses the proxy. Admission
 // can safely be repeated, so attempts may overlap. A seed that lacks the token's authority
-// may be behind, so it takes all of them to refuse for that.
+// may be behind, so the others get two attempts' time to admit the proxy.
 func askSeeds(ctx context.Context, c *Config, ask func(context.Context, string) (*atlas.Atlas, error)) (*atlas.Atlas, error) {
 	type reply struct {
 		seed  string
@@ -78,6 +78,7 @@ func askSeeds(ctx context.Context, c *Config, ask func(context.Context, string) 
 	replies := make(chan reply)
 	hopeful := slices.Clone(c.Seeds) // those that have not shown another authority
 	var mismatch error
+	var mismatchAt time.Time // of the first
 	first, complained := rand.IntN(len(c.Seeds)), time.Now()
 	for turn := 1; ; turn++ {
 		go func() {
@@ -96,12 +97,12 @@ func askSeeds(ctx context.Context, c *Config, ask func(context.Context, string) 
 		case <-time.After(joinHedge):
 		case r := <-replies:
 			if errors.Is(r.err, pki.ErrOtherAuthority) {
-				mismatch = r.err
+				mismatch, mismatchAt = r.err, cmp.Or(mismatchAt, time.Now())
 				hopeful = slices.DeleteFunc(hopeful, func(seed string) bool { return seed == r.seed })
 			} else if r.err == nil || errors.Is(r.err, pki.ErrRefused) {
 				return r.atlas, r.err
 			}
-			if len(hopeful) == 0 {
+			if len(hopeful) == 0 || mismatch != nil && time.Since(mismatchAt) > 2*joinAttempt {
 				return nil, mismatch
 			}
 			if time.Since(complained) > 5*time.Second {
