@@ -75,9 +75,10 @@ func (g *giver) CanGive(to object.ShelfID) bool {
 
 // stalled reports whether a new parcel would wait long on a lane. One that is catching up moves at most
 // flightBytes in a round trip, so it would never catch up if it were given as much.
+// An empty lane waits for nothing, even if a parcel was offered after its taker had confirmed it.
 func (g *giver) stalled(id shelf.Lane) bool {
 	l := g.lanes[id]
-	return l != nil && l.waitingSince != 0 &&
+	return l != nil && l.waitingSince != 0 && len(g.pipeline.Draft.Lane(id).Outbox) > 0 &&
 		(l.window > 0 || g.env.Now-l.waitingSince > stalledAfter || len(g.pipeline.Draft.Lane(id).Outbox) >= g.env.Scale.Of(outboxLimit))
 }
 

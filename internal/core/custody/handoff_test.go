@@ -150,3 +150,17 @@ func TestAPartnershipBeginsOnlyWithAGiveToAShelfThatAnswers(t *testing.T) {
 		t.Error("a silent shelf is a partner again")
 	}
 }
+
+// A parcel that goes by courier can be confirmed before its giver hears of the commit, and offers it to a new leader.
+func TestALateOfferOfAConfirmedParcelDoesNotStallItsLane(t *testing.T) {
+	r, lane := lead(stocked(), 1), shelf.Lane{Peer: far}
+	r.Give(far, shelf.Transfer{Key: keyA})
+	r.commitAll()
+	parcel := r.Draft.Lane(lane).Outbox[0]
+	r.Receive(&wire.Taken{Giver: parcel.Giver, Taker: far, Number: parcel.Number})
+	r.giver.offer(lane, parcel)
+	r.env.Now += time.Minute
+	if !r.CanGive(far) {
+		t.Error("every parcel is confirmed, and yet no more can be given")
+	}
+}
