@@ -17,6 +17,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 var (
@@ -213,5 +214,15 @@ func TestDialsThatGotNoAnswerDoNotKeepAnEndpointsConnections(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatalf("no message arrives, after %d dials", dials.Load())
 		}
+	}
+}
+
+func TestAnAnswerWithALongHeadTakesItsMessage(t *testing.T) {
+	if knownbug.Fails(t, 1019, "a 200 counts as a failure") {
+		return
+	}
+	url := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Padding", strings.Repeat("x", 24<<10)) })
+	if result := <-begin(newSender(t), atlasWith(url), "e"); result.Error != "" {
+		t.Errorf("a 200 counts as a failure: %s", result.Error)
 	}
 }
