@@ -11,7 +11,11 @@ import (
 
 // wentBack reports whether even the longest log of the voters that answer lacks a committed entry.
 // If those are a quorum, one of them has had it, and so runs on an old disk.
+// But while a leader serves, a follower may hear of a commit before it gets the entry, and the answers are not of one moment.
 func (s *Survey) wentBack(group object.ShelfID) bool {
+	if _, leader := s.leader(group); leader.Serves && !leader.Refuted {
+		return false
+	}
 	var longest node.ReplicaState
 	for _, id := range slices.Concat(s.voters(group)...) {
 		r := s.replicas[group][id]
