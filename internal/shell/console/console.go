@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"io/fs"
 	"net/http"
+	"unicode/utf8"
 
 	"github.com/halden-market/fletch/internal/dev/world"
 )
@@ -31,7 +32,7 @@ func Handler() http.Handler {
 		panic(err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /console/", http.StripPrefix("/console/", http.FileServerFS(files)))
+	mux.Handle("GET /console/", http.StripPrefix("/console/", wholeFiles(files)))
 	mux.HandleFunc("GET /console/places.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(world.Regions())
@@ -41,5 +42,19 @@ func Handler() http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-cache")
 		mux.ServeHTTP(w, r)
+	})
+}
+
+// wholeFiles ignores Range, as HTTP allows. The files are small, and net/http writes several
+// ranges from a second goroutine, whose time no connection's account is charged for.
+func wholeFiles(files fs.FS) http.Handler {
+	server := http.FileServerFS(files)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !utf8.ValidString(r.URL.Path) { // the server would answer 500
+			http.NotFound(w, r)
+			return
+		}
+		r.Header.Del("Range")
+		server.ServeHTTP(w, r)
 	})
 }
