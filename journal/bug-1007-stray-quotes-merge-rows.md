@@ -12,4 +12,6 @@ Found by: a test of feeds and imports from outside
 
 **Test.** `TestStrayQuotesMergeNoRows`.
 
+**What no reader can tell.** With commas or semicolons, which programs always quote, `1;"Live` and `2;Vinyl 12"` on two lines are byte for byte what a spreadsheet saves for one cell with a line break. So they are read as that. The same holds with tabs if the cell has no separator, and its row no more cells than the header.
+
 **Cost.** A file that really has such a cell must be saved with commas.

@@ -1,6 +1,6 @@
 # Bug 1019: a message that got 200 with a long head is sent again and again
 
-State: open
+State: fixed
 
 Found by: a test of the clients from outside
 
@@ -8,6 +8,8 @@ Found by: a test of the clients from outside
 
 **Cause.** The sender bounds an answer's head, and Go's transport then gives an error without the status.
 
-**Fix.** None has been tried.
+**Fix.** The limit is 300 KiB, about what browsers and curl accept, and the manual states it. Beyond that a 200 still counts as a failure. Reading the status alone would take an HTTP client of our own.
 
-**Test.** `TestAnAnswerWithALongHeadTakesItsMessage` is expected to fail.
+**Test.** `TestAnAnswerWithALongHeadTakesItsMessage`.
+
+**Cost.** Endpoints that all answer with the longest heads can make a proxy read 75 MiB at once, on its 256 connections.

@@ -1,6 +1,6 @@
 # Bug 1020: `fletch put` into a closed pipe takes effect, but does not exit with 5
 
-State: open
+State: fixed
 
 Found by: a test of the clients from outside
 
@@ -8,6 +8,8 @@ Found by: a test of the clients from outside
 
 **Cause.** Only `fletch serve` handles that signal.
 
-**Fix.** None has been tried. Every command that prints without end must first be seen to stop at a failed write.
+**Fix.** A command ignores the signal from when it prints its answer. It then exits with 5, and says nothing, so that `| head` stays quiet. Ignoring it from the start would keep `fletch dev` running without a reader.
 
-**Test.** `TestAPutIntoAClosedPipeSaysThatItSucceeded` is expected to fail.
+**Test.** `TestAPutIntoAClosedPipeSaysThatItSucceeded`.
+
+**Cost.** None.

@@ -7,14 +7,10 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestAPutIntoAClosedPipeSaysThatItSucceeded(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, 1020, "it ends with signal: broken pipe") {
-		return
-	}
 	admin := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true}).admin()
 	reader, writer, err := os.Pipe()
 	check(t, errors.Join(err, reader.Close()))

@@ -190,6 +190,16 @@ func TestAValueOfTheGreatestDepthEqualsItself(t *testing.T) {
 	}
 }
 
+func TestBuiltinsTakeAValueOfTheGreatestDepth(t *testing.T) {
+	deepest := strings.Repeat("[", MaxDepth) + "1" + strings.Repeat("]", MaxDepth)
+	for _, text := range []string{"str(a)", "repr(a)", `"{}".format(a)`, "str(max(a, a))", "str(min(a, a, key = lambda x: x))"} {
+		module := mustCompile(t, define("return (lambda a: "+text+")(objects[0].value)"))
+		if got := show(call(module, "", deepest)); got != `"`+deepest+`"` {
+			t.Errorf("%s gives %.80s", text, got)
+		}
+	}
+}
+
 func TestAnEmptyReasonIsFilledInWhereverTheCallRuns(t *testing.T) {
 	if got := call(mustCompile(t, define(`reject("")`)), "").Outcome.Detail; got != "the procedure said no" {
 		t.Errorf("the reason is %q", got)

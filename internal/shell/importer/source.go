@@ -18,6 +18,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
@@ -91,7 +93,7 @@ func (s *Source) open(file io.Reader) (text io.Reader, read func(*bufio.Reader, 
 		if err != nil {
 			return nil, nil, fmt.Errorf("%q is no known encoding", s.Encoding)
 		}
-		text = plaintext.NewReader(encoding.NewDecoder().Reader(file))
+		text = plaintext.NewReader(transform.NewReader(file, unicode.BOMOverride(encoding.NewDecoder())))
 	}
 	format := s.Format
 	if format == "" {

@@ -89,6 +89,16 @@ func TestOptionsSettleWhatCouldBeReadTwoWays(t *testing.T) {
 	}
 }
 
+func TestAByteOrderMarkOutranksTheNamedEncoding(t *testing.T) {
+	s := Source{Path: filepath.Join(t.TempDir(), "seats.csv"), Key: "seat/{id}", Encoding: "windows-1252"}
+	if err := os.WriteFile(s.Path, []byte("\ufeffnote,id\nCafé,1"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := describe(s); !strings.Contains(got, `"note":"Café"`) {
+		t.Error(got)
+	}
+}
+
 func TestLinesOfJSON(t *testing.T) {
 	saved.Each(t, "a.jsonl", "{\"key\": \"a\", \"value\": [1, 9007199254740993]}\n\n{\"key\":\"b\"}\n{\"id\":7}", func(t *testing.T, path string) {
 		plain, keyed := describe(Source{Path: path}), describe(Source{Path: path, Key: "k/{id}"})

@@ -17,7 +17,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 var (
@@ -218,9 +217,6 @@ func TestDialsThatGotNoAnswerDoNotKeepAnEndpointsConnections(t *testing.T) {
 }
 
 func TestAnAnswerWithALongHeadTakesItsMessage(t *testing.T) {
-	if knownbug.Fails(t, 1019, "a 200 counts as a failure") {
-		return
-	}
 	url := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Padding", strings.Repeat("x", 24<<10)) })
 	if result := <-begin(newSender(t), atlasWith(url), "e"); result.Error != "" {
 		t.Errorf("a 200 counts as a failure: %s", result.Error)
