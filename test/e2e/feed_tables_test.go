@@ -66,7 +66,7 @@ func TestATableThatHasLostRowsIsAGap(t *testing.T) {
 	admin := c.admin()
 	command += "orders"
 	admin.types(command, 0, "")
-	const asOfTheSecondRelease = "ALTER TABLE orders_cursor DROP objects, DROP whole;"
+	const asOfTheSecondRelease = "ALTER TABLE orders_cursor DROP objects, DROP whole, DROP counted_at;"
 	for _, loss := range []string{"DROP TABLE orders", "TRUNCATE orders", "DELETE FROM orders WHERE key = 'order/1'", "DROP TABLE orders_deleted", asOfTheSecondRelease + "DROP TABLE orders"} {
 		psql(t, url, loss)
 		admin.types(command+" --on-gap stop", 1, "has lost rows")
@@ -84,6 +84,24 @@ func TestATableThatHasLostRowsIsAGap(t *testing.T) {
 	admin.types(command+" --on-gap continue", 0, "")
 	admin.types(command+" --on-gap stop", 0, "")
 	expectRows(t, url, "orders", 0)
+}
+
+func TestATableOutlastsAStepBackToTheSecondRelease(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	table, err := follow.ToPostgres(url, "orders", "the test", time.Hour)
+	check(t, err)
+	defer func() { _ = table.Close() }()
+	for _, asThatReleaseDoes := range []string{
+		"INSERT INTO orders VALUES ('a', 1, '1'); UPDATE orders_cursor SET cursor = '1'",
+		"DELETE FROM orders; UPDATE orders_cursor SET cursor = '2'",
+	} {
+		_, err = table.Resume(t.Context())
+		check(t, err)
+		psql(t, url, asThatReleaseDoes)
+	}
+	_, err = table.Resume(t.Context())
+	check(t, err)
 }
 
 func TestARunningFollowerNoticesThatItsTableIsEmptied(t *testing.T) {

@@ -61,7 +61,7 @@ func (t *Table) sql(statement string) string {
 }
 
 const (
-	moveCursor = `UPDATE T_cursor SET cursor = $2, in_snapshot = $3, caught_up_at = CASE WHEN $4 THEN now() ELSE caught_up_at END WHERE cursor = $1`
+	moveCursor = `UPDATE T_cursor SET cursor = $2, counted_at = $2, in_snapshot = $3, caught_up_at = CASE WHEN $4 THEN now() ELSE caught_up_at END WHERE cursor = $1`
 
 	loadObjects = `
 WITH counted AS (UPDATE T_cursor SET objects = objects + cardinality($1::text[]))

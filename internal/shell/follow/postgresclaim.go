@@ -39,7 +39,9 @@ const (
 	recount  = `UPDATE T_cursor SET whole = true, objects = ` + rowsKept
 
 	// The followers of 4fe11fcb kept no count, so their tables are taken as they are.
-	addCount = `ALTER TABLE T_cursor ADD objects bigint NOT NULL DEFAULT 0, ADD whole boolean NOT NULL DEFAULT true; ` + recount
+	addCount = `ALTER TABLE T_cursor ADD objects bigint NOT NULL DEFAULT 0, ADD whole boolean NOT NULL DEFAULT true, ADD counted_at text`
+	// adoptRows also serves after a step back to that release, whose followers move the cursor and not counted_at.
+	adoptRows = `UPDATE T_cursor SET counted_at = cursor, objects = ` + rowsKept + ` WHERE counted_at IS DISTINCT FROM cursor`
 
 	claimTable = `INSERT INTO T_cursor (source) SELECT $1 WHERE NOT EXISTS (SELECT FROM T) ON CONFLICT DO NOTHING`
 
@@ -71,6 +73,9 @@ func (t *Table) claim(ctx context.Context, tx pgx.Tx) error {
 	}
 	if err := checkSource("the table "+t.name, source, t.source); err != nil {
 		return refusal{err}
+	}
+	if _, err := tx.Exec(ctx, t.sql(adoptRows)); err != nil {
+		return err
 	}
 	lacksRows, err := t.countRows(ctx, tx)
 	if err == nil && t.cursor != "" && (lacksRows || madeAny) {
