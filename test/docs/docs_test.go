@@ -84,7 +84,7 @@ func TestTheTestsBehindTheGuaranteesExist(t *testing.T) {
 			exists[test] = true
 		}
 	}
-	for name, text := range files(t, "audit/PROMISES.md") {
+	for name, text := range files(t, "PROMISES.md") {
 		for _, test := range finds("`(Test\\w+)`", text) {
 			if !exists[test] {
 				t.Errorf("%s names %s, which does not exist", name, test)

@@ -182,3 +182,24 @@ func TestAnErasedKeyIsOnNoDiskButThoseThatAreNamed(t *testing.T) {
 	}
 	admin.types("history customer/77 --json --limit 1", 0, `"value":5`)
 }
+
+func TestAnImportNeedsOnlyItsKeysIsInFeedsAndKeepsItsRate(t *testing.T) {
+	t.Parallel()
+	c := sixProxies(t)
+	admin, path := c.admin(), filepath.Join(t.TempDir(), "seats.csv")
+	table := "seat\n"
+	for i := range 60 {
+		table += fmt.Sprintln(i)
+	}
+	check(t, os.WriteFile(path, []byte(table), 0o600))
+	admin.types("feed create seats --prefix seat/", 0, "")
+	clerk := c.admin("FLETCH_TOKEN=" + admin.types("token create clerk --scope read --scope write --prefix seat/", 0, ""))
+	began := time.Now()
+	clerk.types("import "+path+" --key seat/{seat} --rate 20", 0, "60 created")
+	if took := time.Since(began); took < 2*time.Second {
+		t.Errorf("60 rows at 20 a second took %v", took)
+	}
+	if changes := changesIn(t, admin.types("feed follow seats --until-caught-up", 0, "")); len(changes) != 60 {
+		t.Errorf("the feed has %d changes", len(changes))
+	}
+}

@@ -137,3 +137,25 @@ func TestATraceFollowsACheckoutAcrossProxies(t *testing.T) {
 		t.Error("a write was traced unasked")
 	}
 }
+
+func TestATraceHasNoValueArgumentOrToken(t *testing.T) {
+	t.Parallel()
+	collector := startCollector(t)
+	c := startShop(t, "--trace-endpoint", collector.url, "--trace-sample", "0")
+	writer, shopper := newCaller(), newCaller()
+	_, err := connect(t, c, "frankfurt-1", client.Config{Transport: writer}).Put(t.Context(), "card", "her-value")
+	check(t, err)
+	collector.await(t, writer.trace, http.StatusOK)
+	_, _ = connect(t, c, "frankfurt-1", client.Config{Transport: shopper}).Call(t.Context(), "shop.checkout", withArgs(`{"her-argument": 1}`))
+	collector.await(t, shopper.trace, http.StatusConflict)
+
+	for _, batch := range collector.sink.AllTraces() {
+		text, err := new(ptrace.JSONMarshaler).MarshalTraces(batch)
+		check(t, err)
+		for _, secret := range []string{"her-value", "her-argument", c.Token} {
+			if strings.Contains(string(text), secret) {
+				t.Errorf("%q is in %s", secret, text)
+			}
+		}
+	}
+}
