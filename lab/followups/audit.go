@@ -23,7 +23,7 @@ func Audit(h *history.History, r *report.Report) {
 	figures, ran := &report.FollowUps{}, map[object.OpID]bool{}
 	for record := range h.WithContext() {
 		for _, f := range record.Outcome.FollowUps {
-			if f.Call != nil {
+			if followed(&record.Op, f) {
 				scheduled = append(scheduled, f.ID)
 			}
 		}

@@ -49,7 +49,7 @@ func (l *Ledger) Enter(op *workload.Op, r *history.Record, origin object.Millis)
 		}
 	}
 	for _, f := range r.Outcome.FollowUps {
-		if f.Call == nil {
+		if !followed(&r.Op, f) {
 			continue
 		}
 		delay := time.Duration(f.Due()-r.Outcome.Context.Now) * time.Millisecond
@@ -60,6 +60,12 @@ func (l *Ledger) Enter(op *workload.Op, r *history.Record, origin object.Millis)
 		l.calls = append(l.calls, call)
 		l.mu.Unlock()
 	}
+}
+
+// followed is false of a message, and of the later rounds of a job that only reads. Those never end, and
+// what they might have others write would show as a version that nobody wrote.
+func followed(maker *object.Operation, f *object.FollowUp) bool {
+	return f.Call != nil && (f.Writes > 0 || f.Call.Function != maker.Call.Function)
 }
 
 // Take hands over all calls, in the order in which they are due. Ask about none before its Due.

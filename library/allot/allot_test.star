@@ -163,3 +163,30 @@ def test_a_copy_from_another_cluster_takes_prices_whatever_its_version(t):
         t.call("allot.open_event", write = [PRICES], args = {"regions": REGIONS})
         t.advance()
         t.equal(buy(t, "sydney", 1).result["total"], 9000)
+
+def test_a_reverted_price_is_gone_before_the_next_sale(t):
+    earlier = t.get(PRICES)
+    t.call("shop.reprice", write = [PRICES], args = {"tiers": [90]})
+    t.advance(seconds = t.choice([0, 60]))
+    t.put(PRICES, earlier)
+    t.advance(seconds = 5)
+    t.equal([buy(t, region, 1).result["total"] for region in REGIONS], [9000] * 3)
+
+def test_a_sale_mends_a_copy_that_has_lost_a_write(t):
+    earlier = t.get(copy("sydney"))
+    t.call("shop.reprice", write = [PRICES], args = {"tiers": [9500]})
+    t.advance(minutes = 1)
+    t.put(copy("sydney"), earlier)  # as a recovery of its shelf does
+    buy(t, "sydney", 1)
+    t.advance()
+    t.equal(buy(t, "sydney", 1).result["total"], 9500)
+
+def test_a_block_that_lends_nothing_stops_watching_its_book(t):
+    t.call("allot.close_block", write = [BLOCK])
+    t.advance(seconds = 5)
+    t.equal(t.pending(), [])
+
+def test_a_block_that_is_opened_again_has_one_watcher(t):
+    t.call("allot.open_block", write = [BLOCK], read = [COUNTER, PRICES])
+    t.advance(minutes = 1)
+    t.equal(len(t.pending()), 1)

@@ -5,14 +5,10 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/examples/shop"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/library/allot"
 )
 
 func TestARevertedPriceReachesTheAllotments(t *testing.T) {
-	if knownbug.Fails(t, 1110, "the mistaken price is still charged") {
-		return
-	}
 	w := newWorld(t, 1, 100)
 	w.open(allot.Terms{}, "sydney")
 	w.rest()

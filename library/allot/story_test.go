@@ -156,3 +156,22 @@ func TestSeatsOnTheirWayOutliveBothHolders(t *testing.T) {
 		}
 	})
 }
+
+func TestAPriceThatIsPutIntoTheBookArrivesAndMovesNothing(t *testing.T) {
+	play(t, 1000, func(s stage) {
+		crossed := story.Watch(s.Stage, func(m story.Sent[*wire.Parcel]) bool {
+			return m.From.Region != m.To.Region && slices.Contains(m.Message.Parcel.Keys(), object.Key(prices))
+		})
+		s.must(s.call("osaka", "shop.reprice", shop.Args{Tiers: []int64{7, 1, 1, 1}}, keys(prices)))
+		s.Advance(11 * time.Second)
+		s.MustPut("osaka-2", object.Key(prices), string(shop.NewPrices(0)))
+		s.Advance(6 * time.Second)
+		if order := s.must(s.buyIn("virginia", 1)); order.Total != 12000 {
+			t.Errorf("a seat cost %d", order.Total)
+		}
+		s.Advance(time.Second)
+		if crossed.Any() {
+			t.Error("the book has left its region")
+		}
+	})
+}
