@@ -66,7 +66,7 @@ func (h *handle) SetField(name string, value starlark.Value) error {
 }
 
 func (h *handle) load() error {
-	value, canonical, err := h.machine.decoder.decode(h.stored.JSON)
+	value, canonical, err := h.machine.decoder.decodeStored(h.stored.JSON)
 	if err != nil {
 		return err
 	}

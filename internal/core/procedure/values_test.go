@@ -96,7 +96,7 @@ func TestANumberKeepsItsDigitsWhereverItIsMoved(t *testing.T) {
 
 func TestNoBuiltinHidesThatAValueCannotBeRead(t *testing.T) {
 	for _, read := range []string{`getattr(objects[0], "value", None)`, `getattr(*[objects[0], "value", None])`} {
-		if got := show(call(mustCompile(t, define("objects[0].value = "+read+" or 1")), "", "[1e999]")); !strings.Contains(got, "out of range") {
+		if got := show(call(mustCompile(t, define("objects[0].value = "+read+" or 1")), "", "[1"+strings.Repeat("0", 1100)+"]")); !strings.Contains(got, "a number has at most") {
 			t.Errorf("%s: %s", read, got)
 		}
 	}
@@ -210,5 +210,21 @@ func TestAStringIsBytesAndHasCharacters(t *testing.T) {
 	module := mustCompile(t, define(`return [len(args), "".join(list(args.codepoints())[:2])]`))
 	if got := show(call(module, `"大阪ドーム"`)); got != `[15,"大阪"]` {
 		t.Error(got)
+	}
+}
+
+func TestAStoredNumberBeyondAllFloatsIsKeptAsItWasWritten(t *testing.T) {
+	const stored = `{"a":1e400,"b":-2E999,"n":0}`
+	for _, c := range []struct{ body, args, want string }{
+		{`objects[0].value["n"] += 1`, "", `{"a":1e400,"b":-2E999,"n":1}`},
+		{`return [objects[0].value["a"] > 1e308, objects[0].value["b"] < -5]`, "", `[true,true]`},
+		{`objects[0].value["a"] += 1`, "", "JSON cannot hold"},
+		{`return -objects[0].value["a"]`, "", "JSON cannot hold"},
+		{`return int(objects[0].value["a"])`, "", "infinity"},
+		{`return 1`, "1e400", "out of range"},
+	} {
+		if got := show(call(mustCompile(t, define(c.body)), c.args, stored)); !strings.Contains(got, c.want) {
+			t.Errorf("%s: %s", c.body, got)
+		}
 	}
 }
