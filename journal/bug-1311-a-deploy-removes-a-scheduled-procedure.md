@@ -1,6 +1,6 @@
 # Bug 1311: a deploy removes a procedure that another module schedules
 
-State: open
+State: fixed
 
 Found by: a review of the known limits
 
@@ -8,6 +8,9 @@ Found by: a review of the known limits
 
 **Cause.** The check of [bug 442](bug-442-a-misspelt-follow-up-deploys.md) looks only at the names in the module that is being deployed.
 
-**Options.** A deploy could check the other modules' names too. That would refuse deploys which work today, and still miss a computed name.
+**Fix.** A deploy is refused if it takes away a procedure that another deployed module names. So is `t.deploy`. A name that was missing already holds up nothing.
+A rollback and a removal stay unchecked, since nothing may stand in the way of undoing a bad deploy. As with bug 442, a computed name is not seen, and two deploys at once are each checked without the other.
 
-**Test.** `TestADeployRemovesNoProcedureThatAnotherModuleSchedules` is expected to fail.
+**Test.** `TestADeployRemovesNoProcedureThatAnotherModuleSchedules`.
+
+**Cost.** The module that schedules a procedure must be changed first. A proxy parses each new module once more.

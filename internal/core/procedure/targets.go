@@ -46,6 +46,17 @@ func (m *Module) CheckTargets(deployed func(module string) (procedures []string,
 	return nil
 }
 
+// CheckKeeps reports a procedure that this module would take from another, which has those targets.
+// Had lists the procedures of the version that it replaces.
+func (m *Module) CheckKeeps(had []string, targets []Target) error {
+	for _, target := range targets {
+		if module, function, _ := strings.Cut(target.Name, "."); module == m.name && slices.Contains(had, function) && !m.Has(function) {
+			return fmt.Errorf("this would remove %s, which %s schedules; change or remove that module first", target.Name, target.Pos)
+		}
+	}
+	return nil
+}
+
 // findTargets takes a source that compiles. It parses that again, since instrument hides the calls.
 func findTargets(file, source string) (targets []Target) {
 	trees, _ := parseSource(file, source)

@@ -60,9 +60,6 @@ func TestARevokedTokensConnectionDoesNotOutlastASlowOperation(t *testing.T) {
 }
 
 func TestADeployRemovesNoProcedureThatAnotherModuleSchedules(t *testing.T) {
-	if knownbug.Fails(t, 1311, "b.f is gone") {
-		return
-	}
 	h := start(t, Config{})
 	deploy := func(module, source string) reply {
 		return h.send("PUT /v1/procedures/"+module, source, "Content-Type: text/plain")
@@ -72,12 +69,11 @@ func TestADeployRemovesNoProcedureThatAnotherModuleSchedules(t *testing.T) {
 	if deploy("b", "def g(objects, args): pass").StatusCode == http.StatusOK {
 		t.Error("b.f is gone, though module a schedules it")
 	}
+	h.expect(deploy("a", "def f(objects, args): pass"), http.StatusOK, "")
+	h.expect(deploy("b", "def g(objects, args): pass"), http.StatusOK, "")
 }
 
 func TestAProcedureCanReadAnyFloatThatAPutTakes(t *testing.T) {
-	if knownbug.Fails(t, 1312, "cannot read it: .*out of range") {
-		return
-	}
 	const value = `{"a":1e400}`
 	h := start(t, Config{})
 	put := h.send("PUT /v1/objects/k", value)

@@ -137,6 +137,7 @@ func TestADeployThatNamesAMissingProcedureIsRefused(t *testing.T) {
 	h.expect(deploy("b", "a.f"), 200, `"version":1`)
 
 	// What has run is neither refused when it is repeated, nor kept from coming back.
+	h.expect(h.send("DELETE /v1/procedures/b", ""), 200, "")
 	h.expect(h.send("PUT /v1/procedures/b", "def g(objects, args): pass", "Content-Type: text/plain"), 200, "")
 	h.expect(deploy("a", "b.f", id), 200, `"version":1`)
 	h.expect(deploy("a", "b.f"), 400, "deploy that first")

@@ -48,6 +48,13 @@ func (c *Cluster) Deploy(module *Module) error {
 		}
 		return nil, false
 	})
+	if replaced := c.modules[module.Name]; replaced != nil {
+		for _, name := range slices.Sorted(maps.Keys(c.modules)) {
+			if name != module.Name {
+				err = cmp.Or(err, module.CheckKeeps(replaced.Procedures(), c.modules[name].Targets()))
+			}
+		}
+	}
 	if err == nil {
 		c.modules[module.Name] = module
 	}

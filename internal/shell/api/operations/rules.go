@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +38,7 @@ type Declarations struct {
 	allow.Rules
 	Procedures []string
 	Priorities map[string]object.Priority
+	targets    []procedure.Target
 }
 
 func (i *RuleIndex) Current() *RuleSet {
@@ -76,7 +78,19 @@ func (s *RuleSet) DeclaredBy(module *atlas.Module) Declarations {
 	if err != nil { // the API has refused any that does not compile
 		return Declarations{}
 	}
-	return Declarations{compiled.Rules(), compiled.Procedures(), compiled.Priorities()}
+	return Declarations{compiled.Rules(), compiled.Procedures(), compiled.Priorities(), compiled.Targets()}
+}
+
+// CheckTargets reports a procedure that some module would schedule in vain after a deploy.
+func (s *RuleSet) CheckTargets(name string, next *procedure.Module) error {
+	err := next.CheckTargets(s.ProceduresOf)
+	had, _ := s.ProceduresOf(name)
+	for at := range s.Modules {
+		if s.Atlas.Modules[at].Name != name {
+			err = cmp.Or(err, next.CheckKeeps(had, s.Modules[at].targets))
+		}
+	}
+	return err
 }
 
 // ProceduresOf lists those of a module that is deployed.
