@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/client"
 )
+
+// earlyLoss is a gap from before all changes.
+var earlyLoss = client.FeedGap{Shelf: 1, Reason: "recovered"}
 
 // twoFeeds is a cluster whose feeds each have one page. The young one has the longer limit.
 func twoFeeds(t *testing.T, young, old client.FeedPage) *client.Client {
@@ -23,6 +27,9 @@ func twoFeeds(t *testing.T, young, old client.FeedPage) *client.Client {
 		var page client.FeedPage
 		if _ = json.NewDecoder(r.Body).Decode(&read); read.Cursor == "" {
 			page = map[string]client.FeedPage{"young": young, "old": old}[r.PathValue("name")]
+		}
+		if read.From != client.FromOldest {
+			page.Gaps = slices.DeleteFunc(slices.Clone(page.Gaps), func(gap client.FeedGap) bool { return gap == earlyLoss })
 		}
 		page.Cursor, page.CaughtUp = "end", true
 		time.Sleep(time.Duration(read.WaitMs) * time.Millisecond)
@@ -45,6 +52,9 @@ func TestARevertGoesOnlyByAWholeHistory(t *testing.T) {
 	misdated.At = now.Add(24 * time.Hour)
 	has := func(changes ...client.FeedChange) client.FeedPage { return client.FeedPage{Changes: changes} }
 	partial := client.FeedPage{Changes: []client.FeedChange{second}, Gaps: []client.FeedGap{{Reason: "dropped"}}}
+	lacks := func(gap client.FeedGap) client.FeedPage {
+		return client.FeedPage{Changes: []client.FeedChange{first}, Gaps: []client.FeedGap{gap}}
+	}
 	for name, c := range map[string]struct {
 		young, old      client.FeedPage
 		operation, want string
@@ -52,6 +62,8 @@ func TestARevertGoesOnlyByAWholeHistory(t *testing.T) {
 		"only the older feed is whole":     {partial, has(first, second), "", "2 changes back to 1"},
 		"no feed is whole":                 {partial, partial, "", "does not reach back"},
 		"the older feed has the operation": {has(second), has(first, second), "first", "1 changes back to 1"},
+		"a recovery came before it":        {lacks(earlyLoss), has(), "first", "1 changes back to 1"},
+		"a recovery came after it":         {lacks(client.FeedGap{Shelf: 2, Reason: "recovered"}), partial, "first", "shelf 2"},
 		"no feed has the operation":        {has(second), has(second), "first", "no feed has a change"},
 		"a change is dated in the future":  {has(misdated, second), has(), "", "dated in the future"},
 	} {

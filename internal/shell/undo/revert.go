@@ -135,7 +135,11 @@ func (r *Revert) Run(ctx context.Context) ([]*Key, error) {
 // gather finds the keys that have changes to undo.
 func (r *Revert) gather(ctx context.Context) (map[string]*Key, error) {
 	byName, history, misdated := map[string]*Key{}, reading{Scope: &r.Scope}, false
+	var ranAt time.Time // the operation, if one is named
 	err := history.begin(ctx, func(c *client.FeedChange) {
+		if r.Operation != "" && r.undoes(c) && (ranAt.IsZero() || c.At.Before(ranAt)) {
+			ranAt = c.At
+		}
 		if byName[c.Key] == nil {
 			byName[c.Key] = &Key{Key: c.Key}
 		}
@@ -155,6 +159,9 @@ func (r *Revert) gather(ctx context.Context) (map[string]*Key, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case len(history.gaps) > 0 && !r.AcceptGaps && r.Since.IsZero() && !ranAt.IsZero():
+		r.Since = ranAt // what was lost before the operation does not bear on it
+		return r.gather(ctx)
 	case len(history.gaps) > 0 && !r.AcceptGaps:
 		return nil, &client.GapError{Gaps: history.gaps}
 	case misdated && !r.AcceptGaps:
