@@ -4,14 +4,17 @@ State: open
 
 Found by: a review of what earlier fixes had left
 
-**How it shows.** nginx sets `Host` to the proxy's own address, and sends a write again after its first answer is lost. curl gets the second copy's 503 as `refused`. [Bug 350](bug-350-resent-write-called-refused.md) has left three cases:
+**How it shows.** nginx sets `Host` to the proxy's own address, and sends a write again after its first answer is lost. curl gets the second copy's 503 as `refused`. [Bug 350](bug-350-resent-write-called-refused.md) left three cases:
 
-- Plain HTTP with an ID, or a client of 1261a67a, behind a resender that rewrites `Host`.
+- Plain HTTP with an ID, or a client of 1261a67a, behind a resender that rewrites `Host`. This is mended for 503 and 429. It remains if a token, a rule or a procedure goes between the two copies.
 - A write without an ID, behind the same. It can also run twice.
 - Any client, behind a resender that has the proxy's own advertised name and port, and adds no header.
 
 **Cause.** The proxy takes its own address in `Host` for proof that nothing is in between. It says so in `sure_for`, which only Fletch's newer clients check. A straight request and a second copy are the same bytes to it.
 
-**What was tried.** [Doubting such refusals](doubting-every-refusal.md) mended the first case, but broke released clients, and was undone. That entry says what is left to try.
+**Fix, in part.** For a write with an ID, a 503 or a 429 is `unknown`, unless its sender checks `sure_for` or has sent `Fletch-No-Resend`. [Wider doubts](doubting-every-refusal.md) were tried, and failed.
 
-**Test.** `TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused` is expected to fail in all three.
+**Tests.** `TestAWriteWithAnIDIsToldRefusedOnlyIfItsSenderCanRuleOutCopies`, and "curl with an ID" through real nginx in `TestAWriteThatABalancerSendsTwiceIsNeverCalledRefused`.
+`TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused` is expected to fail in the other two cases.
+
+**Cost.** Plain HTTP and the clients of 1261a67a get `unknown` for those two statuses even when they came straight.

@@ -23,7 +23,7 @@ func appendRequest(b []byte, host, token string, op *object.Operation) []byte {
 	}
 	b = join(b, " HTTP/1.1\r\nHost: ", host, "\r\nAuthorization: Bearer ", token, "\r\n")
 	if op.Writes > 0 {
-		b = join(b, "Idempotency-Key: ", op.ID.String(), "\r\n")
+		b = join(b, "Idempotency-Key: ", op.ID.String(), "\r\nFletch-No-Resend: ", host, "\r\n")
 	}
 	if body != nil {
 		b = join(b, "Content-Type: application/json\r\nContent-Length: ", strconv.Itoa(len(body)), "\r\n")

@@ -167,6 +167,10 @@ func TestAWriteThatABalancerSendsTwiceIsNeverCalledRefused(t *testing.T) {
 			})
 			inDoubt("Python", 503, func(key string) string { return python(t, pythonPut, url, c.Token, key) })
 			terminal{t: t, env: []string{"FLETCH_URL=" + url, "FLETCH_TOKEN=" + c.Token}}.types("put "+fresh()+" 1 --timeout 1s", 3, "repeat the command with --id")
+			inDoubt("curl with an ID", 503, func(key string) string {
+				got := send(t, c.Token, "PUT", url+"/v1/objects/"+key, "1", "Idempotency-Key", client.NewID())
+				return fmt.Sprint(got.Outcome, " ", got.status)
+			})
 			if name != "nginx that passes for a client" {
 				inDoubt("curl", 503, func(key string) string {
 					got := send(t, c.Token, "PUT", url+"/v1/objects/"+key, "1")
@@ -193,7 +197,7 @@ func TestAWriteThatABalancerSendsTwiceIsNeverCalledRefused(t *testing.T) {
 // The test stands in for a resender at the proxy's own address, which adds no header: it sends the same bytes to two proxies.
 func TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, 1170, `(?s)without an ID has run, and is called refused.*with an ID has run, and is called refused.*of Fletch's clients has run, and is called refused`) {
+	if knownbug.Fails(t, 1170, `(?s)without an ID has run, and is called refused.*of Fletch's clients has run, and is called refused`) {
 		return
 	}
 	c := startSmall(t, 3, 2)
@@ -214,7 +218,6 @@ func TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused(t *testing.T) {
 		})
 	}
 	sendTwice("without an ID", "Fletch-Timeout", "1s")
-	sendTwice("with an ID", "Fletch-Timeout", "1s", "Idempotency-Key", client.NewID())
 	sendTwice("of Fletch's clients", "Fletch-Timeout", "1s", "Idempotency-Key", client.NewID(), "Fletch-Target", path)
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"net"
+	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -26,7 +27,8 @@ import (
 //   - There is no other copy, since the request shows no sign of anything in between: it names this very proxy as
 //     its host, or a balancer says in Fletch-No-Resend that it resends nothing, unless after a 503. SureFor is then the address that
 //     the sender seems to have dialled. A server in between can hide itself from a proxy by rewriting Host, but not
-//     from the client, which compares that address with its own.
+//     from the client, which compares that address with its own. Such a client sends Fletch-Target. For any other sender,
+//     Host does not count with a 503 or a 429, unless the write has no ID: "unknown" would leave that one no safe retry.
 //
 // A rejection is final for its ID, so all copies share it. But copies without an ID are different
 // operations, and the first may be what the second is rejected for.
@@ -46,7 +48,7 @@ func (s *Server) allowForCopies(x *exchange, r *route, p *problem.Problem) {
 	case x.ReadOnly || r == nil || x.meetsEveryCopy(r, p):
 		p.SureFor = anyAddress
 	default:
-		if p.SureFor = s.soleSender(x); p.SureFor != "" {
+		if p.SureFor = s.soleSender(x, identified && comesAndGoes(p)); p.SureFor != "" {
 			return
 		}
 		p.Outcome = client.Unknown
@@ -73,8 +75,14 @@ func (x *exchange) meetsEveryCopy(r *route, p *problem.Problem) bool {
 	return false
 }
 
+// comesAndGoes reports whether a refusal differs from proxy to proxy, and from one moment to the next.
+func comesAndGoes(p *problem.Problem) bool {
+	return p.Status == http.StatusServiceUnavailable || p.Status == http.StatusTooManyRequests
+}
+
 // soleSender is the address to which a client has sent the only copy of a request, or "" if there may be others.
-func (s *Server) soleSender(x *exchange) string {
+// If wary, it believes Host only of a sender that will check the address.
+func (s *Server) soleSender(x *exchange, wary bool) string {
 	for _, name := range signsOfResending {
 		if len(x.header(name)) > 0 {
 			return ""
@@ -82,6 +90,9 @@ func (s *Server) soleSender(x *exchange) string {
 	}
 	if vouched := x.header("Fletch-No-Resend"); len(vouched) > 0 {
 		return strings.TrimLeft(string(vouched), anyAddress)
+	}
+	if comparesAddress := len(x.header("Fletch-Target")) > 0; wary && !comparesAddress {
+		return ""
 	}
 	if host := string(x.Request.Header.Host()); x.Request.Header.IsHTTP11() && s.isOwnAddress(host, x.LocalAddr()) {
 		return host

@@ -104,3 +104,25 @@ func TestACopyWithoutAnIDIsNotCalledRejectedForWhatTheFirstDid(t *testing.T) {
 	}
 	h.expect(create("Idempotency-Key: "+client.NewID()), 412, `"outcome":"rejected"`)
 }
+
+// A balancer that rewrites Host looks just like a client that has come straight.
+func TestAWriteWithAnIDIsToldRefusedOnlyIfItsSenderCanRuleOutCopies(t *testing.T) {
+	h := start(t, Config{})
+	for _, c := range []struct {
+		fail   object.Status
+		header string
+		want   client.Outcome
+	}{
+		{object.Unavailable, "Accept: */*", client.Unknown},
+		{object.Overloaded, "Accept: */*", client.Unknown},
+		{object.NoProcedure, "Accept: */*", client.Refused},
+		{object.Unavailable, "Fletch-No-Resend: " + h.addr, client.Refused},
+		{object.Unavailable, "Fletch-Target: /v1/objects/a", client.Refused},
+	} {
+		h.play(script{fail: c.fail})
+		r := h.raw(t, "PUT /v1/objects/a", "HTTP/1.1", "1", asAdmin, "Host: "+h.addr, "Idempotency-Key: "+client.NewID(), c.header)
+		if r.problem.Outcome != c.want {
+			t.Errorf("with %s it gets %s", c.header, r.body)
+		}
+	}
+}

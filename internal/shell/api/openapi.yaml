@@ -13,6 +13,7 @@ info:
 
     Go by `outcome`, and not by the status. A balancer or a browser may have sent a write twice, and passed on only the second answer. So a write
     that shows signs of either gets `unknown` in place of `refused`, with the same status and code, unless every copy would have been refused.
+    So does a 503 or a 429 of any write with an `Idempotency-Key`, unless its sender rules copies out with `Fletch-No-Resend: HOST`, or sends `Fletch-Target` and checks `sure_for`.
     Without an `Idempotency-Key`, a write with such signs also gets that in place of `rejected`. docs/balancers.md has the signs, and `Fletch-No-Resend`.
 
     A request gets 400 if its route would ignore a part of it: an unknown, repeated or malformed query parameter, or a body where none is taken.
