@@ -79,7 +79,7 @@ func TestATableTakesChangesInAnyOrder(t *testing.T) {
 		return table
 	}
 	table, pages := open(), 0
-	// keep takes changes like a3=5 and b4=, which is a delete.
+	// keep takes changes like a3=5 and b4=, which is a delete, or in a snapshot an erased value.
 	keep := func(step follow.Step, changes, want string) {
 		t.Helper()
 		pages++
@@ -99,7 +99,7 @@ func TestATableTakesChangesInAnyOrder(t *testing.T) {
 	keep(follow.Step{}, "c3=3 c2=2 a5=", `b1="\u0000" c3=3`)
 	keep(follow.Step{}, "a4=4 c1= b2= b3=1e999999", "b3=1e999999 c3=3")
 	keep(follow.Step{}, "a6=6", "a6=6 b3=1e999999 c3=3")
-	keep(snapshot, "a2=2", "a6=6 b3=1e999999 c3=3")
+	keep(snapshot, "a2=2 e2=", "a6=6 b3=1e999999 c3=3")
 	first := table
 	table = open()
 	keep(follow.Step{}, "", "a2=2")

@@ -63,9 +63,13 @@ func (t *Table) sql(statement string) string {
 const (
 	moveCursor = `UPDATE T_cursor SET cursor = $2, counted_at = $2, in_snapshot = $3, caught_up_at = CASE WHEN $4 THEN now() ELSE caught_up_at END WHERE cursor = $1`
 
+	// An object without a value has been erased since the snapshot began, and its delete will follow.
 	loadObjects = `
-WITH counted AS (UPDATE T_cursor SET objects = objects + cardinality($1::text[]))
-INSERT INTO T_loading SELECT key, version, value::json FROM unnest($1::text[], $2::bigint[], $3::text[]) AS c (key, version, value)`
+WITH loaded AS (
+  INSERT INTO T_loading SELECT key, version, value::json FROM unnest($1::text[], $2::bigint[], $3::text[]) AS c (key, version, value)
+  WHERE value IS NOT NULL RETURNING 1
+)
+UPDATE T_cursor SET objects = objects + (SELECT count(*) FROM loaded)`
 
 	endSnapshot = `
 ANALYZE T_loading;
