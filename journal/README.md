@@ -158,6 +158,7 @@ These were written after the fact.
 | [storefront](storefront.md) | a shop with no backend: one account for each person, payments that repeat, and shoppers' wrong clocks |
 | [change-feeds](change-feeds.md) | where the backlog of a feed lives, and how it is read |
 | [releasing-a-draft](releasing-a-draft.md) | how later builds get on with a release that takes its format for a draft |
+| [a-proof-for-every-request](a-proof-for-every-request.md) | the cure for a thawed majority's old answers, and what it broke |
 | [doubting-every-refusal](doubting-every-refusal.md) | which refusals a hidden resender can make false, and the cures that broke clients |
 | [what-the-second-bug-round-cost](what-the-second-bug-round-cost.md) | checkouts before and after the fixes since 4fe11fcb |
 | [feeds as safe as writes](feeds-as-safe-as-writes.md) | who may give up a copy of a change, and how a reader knows what is missing |

@@ -21,3 +21,9 @@ and locked out every client. Without that fix they served on. Only the predecess
 **What is left.** A certificate that was signed stays valid, for whoever has both a copy and the proxy's key. And a proxy keeps a long one that has no predecessor from before the jump,
 as when it joined meanwhile, or renewed it in time while the clocks were still ahead. Both break the promise that a thief can pose as a proxy for at most 30 days. A rotation ends both.
 `TestAFirstCertificateFromAJumpOfAllClocksIsReplaced` is expected to fail.
+
+No design can keep the signing from happening, since clients check nothing but the dates:
+
+> A: a cluster is founded next year, with right clocks. B: it is founded now, with all clocks a year ahead. Its keepers see the same, and must sign in A.
+
+If all those clocks then fall back by a year, the proxies again see the same in both. To give the long certificate up is right in B, and locks every client out in A. That was the first fix.

@@ -8,6 +8,6 @@ Found by: a review of an exception that had been added to P2
 
 **Cause.** [A request's date](dated-requests.md) spares it a proof, and this client's dates agree with the old shelf's clocks. So do true dates, if those clocks were ahead by the length of the freeze (bug 1171).
 
-**What is left to try.** A proof for every request, as those without `Fletch-Sent` get. Each would then wait for the farthest voter of its proxy's shelf.
+**What was tried.** [A proof for every request](a-proof-for-every-request.md) mends it. But every answer then waits for a third region, and fault tests pass their limits.
 
 **Test.** `TestAThawedMajorityDoesNotServeAClientThatWasFrozenWithIt` is expected to fail.
