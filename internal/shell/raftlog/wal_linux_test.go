@@ -68,7 +68,7 @@ func TestTheWitnessOfARealLogHasEachRecordThatIsReportedSynced(t *testing.T) {
 		check(t, d.write(entry(index, int(index*index)%40_000)))
 		text, err := os.ReadFile(filepath.Join(dir, witnessName))
 		check(t, err)
-		last, err := countRecords(d.db, 0)
+		last, err := countRecords(d.db, testimony{legible: true})
 		check(t, err)
 		if !bytes.Equal(text, witnessText(last)) {
 			t.Fatalf("after record %d the witness says %x", last, text)

@@ -30,7 +30,7 @@ func (s *Store) runWatchdog() {
 // watchCommits fails the disk when one piece of work outlasts SyncTimeout. It counts ticks
 // and not the time, so a process that was paused does not blame its disk.
 func (s *Store) watchCommits(ticks <-chan time.Time) {
-	pulses := [...]*pulse{&s.beat, &s.recording, &s.witnessing, &s.checkpointing, &s.removing}
+	pulses := [...]*pulse{&s.beat, &s.recording, &s.checkpointing, &s.removing}
 	var seen, same [len(pulses)]uint64
 	for slices.Max(same[:]) < watchdogTicks {
 		select {

@@ -109,7 +109,7 @@ func (r *Ring) WriteDurably(fd uintptr, data []byte, offset int64) error {
 	return err
 }
 
-// WriteDurablyThen is WriteDurably with a sequel: a plain write that begins only once the first is on
+// WriteDurablyThen is WriteDurably with a sequel: another such write, which begins only once the first is on
 // the disk. It reports whether the sequel was written in full. If not, that is left to the caller.
 func (r *Ring) WriteDurablyThen(w, sequel Extent) (followed bool, err error) {
 	const longestWrite = 1 << 30
@@ -137,7 +137,7 @@ func (r *Ring) WriteDurablyThen(w, sequel Extent) (followed bool, err error) {
 	return followed, nil
 }
 
-// run does some writes in turn, the first durably. Each result is a count of bytes, or an error's number negated.
+// run does some writes in turn, each durably. Each result is a count of bytes, or an error's number negated.
 func (r *Ring) run(chain []Extent) (results [longestChain]int, err error) {
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
@@ -145,10 +145,7 @@ func (r *Ring) run(chain []Extent) (results [longestChain]int, err error) {
 		pinner.Pin(&w.Data[0])
 		entry := submission{
 			op: opWrite, flags: entryAsync, fd: int32(w.File), offset: uint64(w.Offset), tag: uint64(i),
-			buffer: uint64(uintptr(unsafe.Pointer(&w.Data[0]))), length: uint32(len(w.Data)),
-		}
-		if i == 0 {
-			entry.how = unix.RWF_DSYNC
+			buffer: uint64(uintptr(unsafe.Pointer(&w.Data[0]))), length: uint32(len(w.Data)), how: unix.RWF_DSYNC,
 		}
 		if i < len(chain)-1 {
 			entry.flags |= entryLink
