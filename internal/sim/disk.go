@@ -51,7 +51,7 @@ func (d disk) load() []replica.Saved {
 		saved := d.groups[id]
 		saved.Entries = slices.Clone(saved.Entries)
 		if s := saved.Snapshot; s != nil {
-			saved.Snapshot = &replica.Snapshot{Index: s.Index, Term: s.Term, Config: s.Config, Data: s.Bytes()}
+			saved.Snapshot = s.WithData(s.Bytes())
 		}
 		all = append(all, saved)
 	}

@@ -31,7 +31,7 @@ func (d disk) load() (all []replica.Saved, bytes int) {
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
 		saved := groups[id]
 		if s := saved.Snapshot; s != nil {
-			saved.Snapshot = &replica.Snapshot{Index: s.Index, Term: s.Term, Config: s.Config, Data: s.Bytes()}
+			saved.Snapshot = s.WithData(s.Bytes())
 			bytes += len(saved.Snapshot.Data)
 		}
 		bytes += dataBytes(saved.Entries)

@@ -2,6 +2,7 @@ package story_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,10 +30,43 @@ func TestAnAnswerThatArrivesAfterTheInquiryConfirmsNothing(t *testing.T) {
 }
 
 func TestAParcelThatArrivesAfterTheInquiryConfirmsNothing(t *testing.T) {
-	if knownbug.Fails(t, 1193, `rests on an entry that all voters have forgotten`) {
-		return
-	}
 	deliverAfterTheInquiry[*wire.Parcel](t, "frankfurt", story.Pull)
+}
+
+func TestRestoredProxiesWaitForOneThatWasDownWhenTheyWereCopied(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		origin := d.outsider("osaka")
+		origin.Kill()
+		s.Advance(time.Minute)
+		d.rollBack = copyDisks(s)
+		origin.Restart()
+		s.Advance(2 * time.Second)
+		s.MustPut(origin.Name, d.key, "1")
+		heal := s.Isolate(origin)
+		d.voters = slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m == origin })
+		d.restore()
+		expectNeverStale(s, "tokyo-1", d.key, 20*time.Second)
+		if outage := outageOf(s, 0); !strings.Contains(outage.Advice, origin.Name) {
+			t.Fatalf("the status says %+v", outage)
+		}
+		heal()
+		expectNeverStale(s, "tokyo-1", d.key, 10*time.Second)
+	})
+}
+
+func TestTheStatusLeadsOutOfAPowerCutWithoutAProxyThatDiedLongBefore(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		dead := d.outsider("osaka")
+		dead.Kill()
+		s.Advance(time.Minute)
+		restartAfter(s, time.Second, slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m == dead })...)
+		s.Advance(15 * time.Second)
+		obey(t, s, outageOf(s, 0))
+		s.Advance(15 * time.Second)
+		s.Expect("tokyo-1", d.key, "0")
+	})
 }
 
 // deliverAfterTheInquiry holds up a shelf's message to the origin of a write, until that has spoken as a witness.

@@ -379,7 +379,7 @@ func lostLog(r *Run) {
 	r.Passed("BRIEF-4", 1)
 }
 
-// threeOldDisks is bug 3, which is beyond the documents' bound. The three voters that alone have a write return with
+// threeOldDisks is bug 1460. The three voters that alone have a write return with
 // disks from before it, beside the two that had missed it. The control keeps their disks.
 func threeOldDisks(r *Run) {
 	c := r.start(size(3, 2))
@@ -397,6 +397,14 @@ func threeOldDisks(r *Run) {
 	}
 	c.startAll(c.Members()...)
 	c.keepReading(seat, 8*time.Second)
+	if !r.Control {
+		var said string
+		r.until(failover, func() bool {
+			_, said = c.Command(behind[0], "status")
+			return strings.Contains(said, "OUTAGE (old_disks)")
+		})
+		r.Check("BRIEF-4", strings.Contains(said, "OUTAGE (old_disks)"), "a write is lost, and fletch status says %.600q", said)
+	}
 	c.finishWithHelp([]string{seat}, behind)
 }
 

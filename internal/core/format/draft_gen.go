@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "b7c4f4f379a2593e"
+const goldenDigest = "872ab64547357d49"

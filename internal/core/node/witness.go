@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,12 +27,13 @@ const (
 //
 // Every message that tells of a commit carries a mark: an answer, a parcel, the news that one was taken, and each
 // atlas. So whoever knows of a write has its mark. Leaders also report theirs to the atlas's leader, whose pongs
-// spread them to all. An answer waits for its mark to reach the disk: see markSaver.
+// spread them to all. An answer waits for its mark to reach the disk (markSaver), and a write for a witness outside its shelf (secondWitness).
 //
 // An inquiry waits for every proxy, since any may be the only witness. It excuses one that the atlas called silent
 // before the group's leader reported a mark. That proxy served no client by then, so the mark covers all that it knows.
+// That takes word from the atlas's leader since this proxy's start: an old copy of the atlas may not know that the silent one came back.
 // Nor does it wait for a newcomer that has yet to report, which may never have heard of its admission.
-// Both, and those that the atlas has never heard of, get some time if the atlas may have gone back too: see newcomers.
+// That one, and those that the atlas has never heard of, get some time if the atlas may have gone back too: see newcomers.
 type witness struct {
 	env      *env.Env
 	replicas *replicaSet
@@ -40,6 +42,10 @@ type witness struct {
 	saver markSaver
 	// spokeAfter has, for each shelf, the ID of the last request that this proxy had sent when it last answered an inquiry.
 	spokeAfter map[object.ShelfID]uint64
+	terms      termCheck
+	// unmarked has the messages that must wait before anything may rest on them: see holds.
+	unmarked parked
+	second   secondWitness
 
 	wanted   map[replica.GroupID]inquiry
 	answered map[object.ProxyID]time.Duration // the stamp of each one's latest answer
@@ -54,6 +60,8 @@ func newWitness(e *env.Env, replicas *replicaSet, saved wire.KnownMarks) *witnes
 	w := &witness{
 		env: e, replicas: replicas, saver: newMarkSaver(), spokeAfter: map[object.ShelfID]uint64{},
 		wanted: map[replica.GroupID]inquiry{}, answered: map[object.ProxyID]time.Duration{},
+		terms: termCheck{env: e, shelves: map[object.ShelfID]*checkedTerm{}}, unmarked: parked{env: e},
+		second: secondWitness{env: e, suspected: replicas.host.Suspected},
 	}
 	w.noteAll(saved)
 	clear(w.saver.changed)
@@ -158,8 +166,9 @@ func (w *witness) awaited(id replica.GroupID) (ids []object.ProxyID) {
 		return nil
 	}
 	reportedIn := w.of(object.ShelfID(id)).Atlas
+	led := w.replicas.catchUp.ledAt != 0
 	for _, p := range w.unheardSince(wanted.since) {
-		if excused := p.SilentIn != 0 && p.SilentIn <= reportedIn || w.env.View.Unborn(p); !excused || w.env.Now-wanted.since < excusedGrace {
+		if excused := led && p.SilentIn != 0 && p.SilentIn <= reportedIn || w.env.View.Unborn(p); !excused || w.env.Now-wanted.since < excusedGrace {
 			ids = append(ids, p.ID)
 		}
 	}
@@ -179,6 +188,7 @@ func (w *witness) onRequest(from object.ProxyID, m *wire.MarksRequest, lastReque
 	answer := &wire.Marks{Stamp: m.Stamp, Run: m.Run}
 	for _, id := range m.Shelves {
 		w.spokeAfter[id] = lastRequestID
+		w.terms.spoke(id)
 		w.note(wire.KnownMark{Mark: w.committed(id)})
 		if known := w.of(id); known.Mark.Index != 0 {
 			answer.Known = append(answer.Known, known)
@@ -190,6 +200,57 @@ func (w *witness) onRequest(from object.ProxyID, m *wire.MarksRequest, lastReque
 // doubts reports whether an answer may have been on its way during an inquiry. The voters may have gone on without its commit.
 func (w *witness) doubts(a *wire.Answer) bool {
 	return a.Mark.Index != 0 && a.RequestID <= w.spokeAfter[a.Mark.Shelf] && !a.Outcome.Status.Refused()
+}
+
+// holds parks a message, and reports that it did, if its mark cannot be noted yet or its term is in doubt.
+func (w *witness) holds(from object.ProxyID, m wire.Message) bool {
+	mark, _ := wire.MarkOf(m)
+	if _, wraps := m.(*wire.Relay); wraps || mark == nil || mark.Index == 0 {
+		return false
+	}
+	switch _, answers := m.(*wire.Answer); {
+	case w.env.View.Shelf(mark.Shelf) == nil:
+	case !answers && w.terms.doubts(*mark):
+		w.terms.ask(from, mark.Shelf)
+	default:
+		return false
+	}
+	w.unmarked.park(from, m)
+	return true
+}
+
+func (w *witness) onTermRequest(from object.ProxyID, m *wire.TermRequest) {
+	if s := w.replicas.shelf(m.Shelf); s != nil && s.group.LeaderTerm() != 0 {
+		w.env.Send(from, &wire.TermResponse{Request: *m, Term: s.group.LeaderTerm()})
+	}
+}
+
+func (w *witness) onTermResponse(m *wire.TermResponse) {
+	w.terms.onResponse(m)
+	w.unmarked.retryAll()
+}
+
+// onSaveMark makes this proxy the second witness of another's write.
+func (w *witness) onSaveMark(from object.ProxyID, m *wire.SaveMark) {
+	if w.env.View.Shelf(m.Mark.Shelf) == nil {
+		return
+	}
+	w.note(wire.KnownMark{Mark: m.Mark})
+	w.saver.afterSave(&wire.Answer{Mark: m.Mark}, func(saved *wire.Answer) {
+		if saved != nil {
+			w.env.Send(from, new(wire.MarkSaved(*m)))
+		}
+	})
+}
+
+// confirm releases the answer to a write of this proxy's client, once the write has its witnesses.
+func (w *witness) confirm(a *wire.Answer) {
+	mark := cmp.Or(a.Mark, w.committed(a.Shelf)) // an answer of this proxy's own has none
+	if w.env.View.Format.InUse < wire.SecondWitnessSince || mark.Index == 0 || a.Outcome.Status != object.Succeeded {
+		w.second.release(a)
+	} else {
+		w.second.hold(a, mark)
+	}
 }
 
 func (w *witness) onMarks(from object.ProxyID, m *wire.Marks) {
@@ -240,6 +301,12 @@ func (w *witness) ask(pause time.Duration) {
 	for _, p := range unheard {
 		w.env.Send(p.ID, request)
 	}
+}
+
+func (w *witness) tick() {
+	w.noteReplicas()
+	w.unmarked.tick()
+	w.second.tick()
 }
 
 // noteReplicas takes the marks of this proxy's own replicas, which outlast those.

@@ -10,6 +10,28 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
+func TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked(t *testing.T) {
+	f := newFixture()
+	f.View.Format, f.View.Shelves = format.At(wire.MarksSince), nil
+	w := newWitness(f.Env, &replicaSet{env: f.Env, host: &replica.Host{}}, nil)
+	answer := &wire.Answer{Shelf: 1, Mark: object.Mark{Shelf: 1, Term: 2, Index: 3}}
+	passed := 0
+	take := func(from object.ProxyID, m wire.Message) {
+		if w.hear(m); !w.holds(from, m) {
+			passed++
+		}
+	}
+	if take(2, answer); passed != 0 {
+		t.Fatal("it has passed without a witness")
+	}
+	f.View.Shelves = []atlas.Shelf{{ID: 1}}
+	w.tick()
+	w.unmarked.retry(take)
+	if passed != 1 || w.Mark(1) != answer.Mark {
+		t.Errorf("it has passed %d times, and the mark is %v", passed, w.Mark(1))
+	}
+}
+
 // BenchmarkMarkOfAnAnswer is all that marks add to an operation in the core: at its holder, and at its origin.
 func BenchmarkMarkOfAnAnswer(b *testing.B) {
 	f := newFixture()

@@ -76,7 +76,7 @@ func (g *Group) beginHandover(to object.ProxyID) {
 
 // missing reports whether a follower has probably just died.
 func (g *Group) missing(id object.ProxyID) bool {
-	return g.host.suspected(id) || g.host.Now-g.lead.follower(id).heard > transfereeTimeout
+	return g.host.Suspected(id) || g.host.Now-g.lead.follower(id).heard > transfereeTimeout
 }
 
 // continueHandover invites the transferee to campaign, once the entries under way are applied.

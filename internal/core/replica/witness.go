@@ -128,6 +128,9 @@ func (g *Group) enterTerm(term uint64) {
 
 // ofAnotherHistory reports whether a leader's append or snapshot contradicts what this replica has applied.
 func (g *Group) ofAnotherHistory(m *Message) bool {
+	if m.Snapshot != nil && m.Snapshot.Index > g.applied {
+		return g.applied != 0 && m.Term >= g.vote.Term && terms(m.Snapshot.Terms).exclude(g.applied, g.appliedTerm)
+	}
 	index, term := m.Index, m.LogTerm
 	if m.Snapshot != nil {
 		index, term = m.Snapshot.Index, m.Snapshot.Term
@@ -139,6 +142,13 @@ func (g *Group) ofAnotherHistory(m *Message) bool {
 		index, term = e.Index, e.Term
 	}
 	return index != 0 && index <= g.applied && m.Term >= g.vote.Term && g.contradicts(index, term)
+}
+
+// commitToMark is for a start. A disk's commit index lags behind its log, so the proxy's own mark may know better.
+func (g *Group) commitToMark() {
+	if g.vote.Commit < g.log.last() && !g.refuted() {
+		g.vote.Commit = max(g.vote.Commit, g.host.Witnesses.Mark(g.id).Index)
+	}
 }
 
 // startOver has the disk set the log aside, and goes on as an empty replica that keeps its vote.

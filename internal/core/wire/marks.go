@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go run -C ../../../tools ./encoders $PWD/marks.go marks_gen.go
-//msgp:tuple KnownMark MarksRequest Marks
+//msgp:tuple KnownMark MarksRequest Marks SaveMark MarkSaved TermRequest TermResponse
 
 // MarksSince is the cluster version from which marks are sent and stored.
 const MarksSince format.Version = 2
@@ -61,3 +61,46 @@ func MarkOf(m Message) (mark *object.Mark, of object.ShelfID) {
 	}
 	return nil, 0
 }
+
+// SecondWitnessSince is the cluster version from which a voter's proxy has another save the marks of its clients' writes.
+const SecondWitnessSince format.Version = 3
+
+// SaveMark asks a proxy to become a witness of a commit.
+type SaveMark struct {
+	Stamp time.Duration
+	Mark  object.Mark
+}
+
+// MarkSaved repeats a SaveMark, once its mark is on disk.
+type MarkSaved struct {
+	Stamp time.Duration
+	Mark  object.Mark
+}
+
+// TermChecksSince is the cluster version from which a witness checks the term of a message that answers no request.
+const TermChecksSince format.Version = 3
+
+// TermRequest asks a proxy in which term it leads a shelf. Stamp and Run are as in a Ping.
+type TermRequest struct {
+	Stamp time.Duration
+	Run   uint64
+	Shelf object.ShelfID
+}
+
+// TermResponse answers a TermRequest. Only a leader sends one.
+type TermResponse struct {
+	Request TermRequest
+	Term    uint64
+}
+
+// Since says that the message is new in that version.
+func (*SaveMark) Since() format.Version { return SecondWitnessSince }
+
+// Since says that the message is new in that version.
+func (*MarkSaved) Since() format.Version { return SecondWitnessSince }
+
+// Since says that the message is new in that version.
+func (*TermRequest) Since() format.Version { return TermChecksSince }
+
+// Since says that the message is new in that version.
+func (*TermResponse) Since() format.Version { return TermChecksSince }

@@ -58,7 +58,7 @@ func (s *shipper) send(m *replica.Message, confirm bool) error {
 		s.transfer = rand.Uint64() | 1
 	}
 	head := *m
-	head.Snapshot = &replica.Snapshot{Index: m.Snapshot.Index, Term: m.Snapshot.Term, Config: m.Snapshot.Config}
+	head.Snapshot = m.Snapshot.WithData(nil)
 	if err := s.announce(); err != nil {
 		return err
 	}

@@ -1,0 +1,172 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+const (
+	// saveTime is how long a witness may take, beyond the round trip, before more are asked.
+	saveTime = replica.TickEvery
+	// witnessPatience is how long it takes to find that no witness is within reach.
+	witnessPatience = time.Second
+	// maxWitnessesAsked is reached well within that time.
+	maxWitnessesAsked = 16
+)
+
+// secondWitness gives a write a witness outside its shelf, if the client's own proxy is none. That proxy
+// may be a voter, whose disk would go back with the shelf's, or one that inquiries do not wait for.
+// It holds the answer until the nearest proxy that is neither has saved the mark.
+//
+// A shelf must serve even if only its voters are left. So if no such proxy answers, writes go without until one does.
+type secondWitness struct {
+	env       *env.Env
+	suspected func(object.ProxyID) bool
+	release   func(*wire.Answer)
+
+	shelves      []*unwitnessed
+	count, bytes int // of all held answers; bounded as in markSaver
+}
+
+// unwitnessed is the writes of one shelf that wait.
+type unwitnessed struct {
+	id            object.ShelfID
+	held          []heldWrite // in order of arrival
+	newest, saved object.Mark
+	due           bool // newest is to be sent in this round
+	alone         bool // nobody has answered within witnessPatience
+
+	view       *atlas.View
+	candidates []object.ProxyID // by view, the nearest first
+	width      int              // how many of those are asked
+	widenedAt  time.Duration
+}
+
+type heldWrite struct {
+	answer *wire.Answer
+	mark   object.Mark
+	since  time.Duration
+	size   int
+}
+
+// reliableWitness reports whether a proxy is outside a shelf, and every inquiry waits for it.
+func reliableWitness(view *atlas.View, p *atlas.Proxy, members []object.ProxyID) bool {
+	return p.SilentIn == 0 && !slices.Contains(members, p.ID) && !view.Unborn(p)
+}
+
+// hold releases the answer to a write once its mark has such a witness. With no room to wait, it counts as a lost message.
+func (s *secondWitness) hold(a *wire.Answer, mark object.Mark) {
+	u := s.shelf(mark.Shelf)
+	if len(u.candidates) > 0 && mark.Compare(u.newest) > 0 {
+		u.newest, u.due = mark, true
+	}
+	switch {
+	case len(u.candidates) == 0 || u.alone || mark.Compare(u.saved) <= 0:
+		s.release(a)
+	case s.count < maxHeldAnswers && s.bytes < maxHeldBytes:
+		size := a.Outcome.Size()
+		s.count++
+		s.bytes += size
+		u.held = append(u.held, heldWrite{a, mark, s.env.Now, size})
+	}
+}
+
+func (s *secondWitness) shelf(id object.ShelfID) *unwitnessed {
+	at, found := slices.BinarySearchFunc(s.shelves, id, func(u *unwitnessed, id object.ShelfID) int { return cmp.Compare(u.id, id) })
+	if !found {
+		s.shelves = slices.Insert(s.shelves, at, &unwitnessed{id: id, width: 1})
+	}
+	u := s.shelves[at]
+	if u.view != s.env.View {
+		u.view, u.candidates = s.env.View, s.candidates(id)
+	}
+	return u
+}
+
+// candidates is empty if this proxy needs no other. Among equally near ones, each proxy begins after its own number.
+func (s *secondWitness) candidates(id object.ShelfID) (ids []object.ProxyID) {
+	view := s.env.View
+	members := view.Members(id)
+	if reliableWitness(view, view.Proxy(s.env.Self), members) {
+		return nil
+	}
+	for i := range view.Proxies {
+		if p := &view.Proxies[(i+int(s.env.Self))%len(view.Proxies)]; p.State == atlas.Up && reliableWitness(view, p, members) {
+			ids = append(ids, p.ID)
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b object.ProxyID) int { return cmp.Compare(s.env.OneWay(a), s.env.OneWay(b)) })
+	return ids[:min(len(ids), maxWitnessesAsked)]
+}
+
+// asked lists the candidates that are asked at present.
+func (s *secondWitness) asked(u *unwitnessed) []object.ProxyID {
+	alive := slices.DeleteFunc(slices.Clone(s.shelf(u.id).candidates), s.suspected)
+	return alive[:min(u.width, len(alive))]
+}
+
+// flush sends one request for all the writes of a round.
+func (s *secondWitness) flush() {
+	for _, u := range s.shelves {
+		if !u.due {
+			continue
+		}
+		u.due = false
+		for _, id := range s.asked(u) {
+			s.env.Send(id, &wire.SaveMark{Stamp: s.env.Now, Mark: u.newest})
+		}
+	}
+}
+
+func (s *secondWitness) onSaved(m *wire.MarkSaved) {
+	u := s.shelf(m.Mark.Shelf)
+	u.alone = u.alone && s.env.Now-m.Stamp > witnessPatience
+	if m.Mark.Compare(u.saved) > 0 {
+		u.saved = m.Mark
+	}
+	s.releaseUpTo(u, u.saved)
+}
+
+func (s *secondWitness) releaseUpTo(u *unwitnessed, mark object.Mark) {
+	for len(u.held) > 0 && u.held[0].mark.Compare(mark) <= 0 {
+		next := u.held[0]
+		u.held[0] = heldWrite{}
+		u.held = u.held[1:]
+		s.count--
+		s.bytes -= next.size
+		s.release(next.answer)
+	}
+}
+
+// tick asks twice as many whenever those that were asked are late, and goes back to one after a time without that.
+func (s *secondWitness) tick() {
+	now := s.env.Now
+	for _, u := range s.shelves {
+		if now-u.widenedAt > 2*witnessPatience && !u.alone {
+			u.width = 1
+		}
+		if u.alone && now-u.widenedAt > witnessPatience {
+			u.widenedAt, u.due = now, true
+		}
+		if len(u.held) == 0 {
+			continue
+		}
+		switch asked, since := s.asked(u), u.held[0].since; {
+		case len(asked) == 0:
+			s.releaseUpTo(u, u.newest)
+		case now-since > witnessPatience && u.width == maxWitnessesAsked:
+			u.alone = true
+			s.releaseUpTo(u, u.newest)
+		case now-since > 2*s.env.OneWay(asked[0])+saveTime && now-u.widenedAt >= saveTime:
+			u.width = min(2*u.width, maxWitnessesAsked)
+			u.widenedAt, u.due = now, true
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package story_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+func (d doomedShelf) outsiders() []*sim.Machine {
+	return slices.DeleteFunc(slices.Clone(d.Machines()), func(m *sim.Machine) bool { return slices.Contains(d.voters, m) })
+}
+
+// cutPowerAndRestore leaves no time for gossip.
+func (d doomedShelf) cutPowerAndRestore() {
+	for _, m := range d.outsiders() {
+		m.Crash()
+		m.Restart()
+	}
+	d.restore()
+}
+
+func TestAWriteAtAVoterHasAWitnessOutsideItsShelf(t *testing.T) {
+	for name, origin := range map[string]func(d doomedShelf) string{
+		"the holder":    func(doomedShelf) string { return "osaka-2" },
+		"another voter": func(d doomedShelf) string { return d.voters[len(d.voters)-1].Name },
+		"the holder, whose neighbour is cut off": func(d doomedShelf) string {
+			neighbour := d.outsider("osaka")
+			story.Intercept(d.Stage, func(l story.Sent[*wire.SaveMark]) bool { return l.To == neighbour })
+			return "osaka-2"
+		},
+		"the holder, which has been without witnesses": func(d doomedShelf) string {
+			cut := story.Intercept(d.Stage, func(story.Sent[*wire.SaveMark]) bool { return true })
+			d.MustPut("osaka-2", d.key, "0")
+			cut.End()
+			d.Advance(2 * time.Second)
+			maps.Copy(d.rollBack, copyDisks(d.Stage))
+			return "osaka-2"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				d := doom(s)
+				at := origin(d)
+				story.Intercept(s, reportsOn(d.id))
+				s.MustPut(at, d.key, "1")
+				d.cutPowerAndRestore()
+				d.expectStopped()
+			})
+		})
+	}
+}
+
+// The atlas has yet to note that the origin is back, so no inquiry would wait for it.
+func TestAWriteAtAProxyThatCountsAsSilentHasAnotherWitness(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		origin := d.outsider("osaka")
+		story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From == origin })
+		s.Advance(10 * time.Second)
+		d.rollBack = copyDisks(s)
+		story.Intercept(s, reportsOn(d.id))
+		s.MustPut(origin.Name, d.key, "1")
+		s.Isolate(origin)
+		d.restore()
+		expectNeverStale(s, "tokyo-1", d.key, 15*time.Second)
+	})
+}
+
+func TestAShelfStopsThoughAllWhoKnewOfAWriteWentBack(t *testing.T) {
+	if knownbug.Fails(t, 1461, `though 1 was acknowledged`) {
+		return
+	}
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		story.Intercept(s, reportsOn(d.id))
+		asked := story.Watch(s, func(story.Sent[*wire.SaveMark]) bool { return true })
+		s.MustPut("osaka-2", d.key, "1")
+		d.voters = append(d.voters, asked.Seen[0].To)
+		d.restore()
+		expectNeverStale(s, "tokyo-1", d.key, 15*time.Second)
+	})
+}
