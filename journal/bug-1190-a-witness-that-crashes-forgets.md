@@ -16,7 +16,7 @@ Found by: a reading of [the bound on old disks](the-bounds.md)
 
 **What no design can mend.** Two pairs of runs look the same to every proxy that takes part.
 - A: the power fails everywhere. B: the disks are copied, a write commits, and every disk that has it or its mark is restored. Whatever resumes in A loses the write in B.
-- A again, and C: the disks are copied, a proxy joins, and confirms a write. The others are restored, and it is cut off for longer than they wait. Any wait that ends in A ends in C. So the 5 s could be longer, but must be finite. The same holds for a proxy that was dead when the copies were made, and in A stays so.
+- A again, and C: the disks are copied, a proxy joins, and confirms a write. The others are restored, and it is cut off for longer than they wait. Any wait that ends in A ends in C. So the 5 s could be longer, but must be finite. A proxy that was dead when the copies were made can be named, and [is waited for](bug-1462-an-old-atlas-excuses-a-witness.md).
 
 **Test.** `TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite`, "its origin, which crashed as it answered".
 

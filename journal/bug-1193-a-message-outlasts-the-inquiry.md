@@ -1,6 +1,6 @@
 # Bug 1193: a message that arrives after an inquiry tells of a forgotten commit
 
-State: open
+State: fixed
 
 Found by: a reading of what [the witnesses](witnesses.md) left
 
@@ -9,5 +9,11 @@ Found by: a reading of what [the witnesses](witnesses.md) left
 **Fix, for answers.** A proxy that has spoken as a witness of a shelf believes no answer of that shelf to an earlier request. It sends the request again under a new ID, and gets the receipt if the write has survived. `TestAnAnswerThatArrivesAfterTheInquiryConfirmsNothing`.
 That costs the requests under way during an inquiry one more round trip.
 
-**What is open.** A parcel answers no request, so its taker cannot tell its age. It takes the objects, and the giver has them too. The taker would have to ask the giver's present leader to send it again, which needs a new message. That has not been built.
-`TestAParcelThatArrivesAfterTheInquiryConfirmsNothing` is expected to fail. A watch's state is not doubted either.
+**Fix, for the rest.** A parcel, the news of its take and a watch's state have no request ID. From cluster version 3, a proxy that has spoken parks each of those until the leader of its term has answered a later question (`termCheck`).
+One process leads a term. So that one ran throughout the inquiry with the commit in its log, and the voters cannot have gone on without it.
+
+**An option that lost.** To believe only terms above the one that the witness knew. A forgotten term can be above it too.
+
+**Tests.** `TestAParcelThatArrivesAfterTheInquiryConfirmsNothing`, and `spec/witness.pml`. A proxy that has not spoken doubts nothing: see [bug 1461](bug-1461-no-witness-is-left.md).
+
+**Cost.** After an inquiry, the first such message of each term waits for one round trip at each proxy.

@@ -1,6 +1,6 @@
 # Bug 1194: a log that has lost its end passes for an old disk
 
-State: open
+State: fixed
 
 Found by: a test of old disks from outside
 
@@ -9,10 +9,12 @@ Its replicas are unsure, as after any start, so the other voters and the witness
 
 **Cause.** Only that file tells a synced end that was lost from a last write that a power cut tore. A file that is missing or damaged says nothing.
 
-**Options.** None has been built.
-- Sync the file before each commit counts. That is a second sync in every commit.
-- Refuse a log that has records and no such file. That also stops a proxy whose log is whole.
+**Fix.** A record counts only once that file is synced too. A log that has records does not open without a legible file, and is left as it is.
+No kill or power cut leads there, since the file is synced before the first record.
+If both files go back together, that is an old disk, and nothing on it can show that.
 
-If both files go back together, nothing on the disk can show it.
+**An option that lost.** To sync both files at once. After a power cut the count could then be ahead of a torn record, and stop a sound start.
 
-**Test.** `TestALogThatLostItsEndStopsTheStartThoughItsCountIsLostToo` is expected to fail.
+**Tests.** `TestALogThatLostItsEndStopsTheStartThoughItsCountIsLostToo`, `TestALogThatLostItsEndStopsTheStartThoughThePowerFailedAtOnce`.
+
+**Cost.** Each write to the log takes two syncs in a row. The second took 0.5 ms on our machine. A proxy that loses only `store/synced` must join again with an empty folder.

@@ -8,6 +8,9 @@ Found by: a review of the known limits
 
 **Cause.** Most voters are unsure, so they ask every proxy that was running, since any may be [the only witness](witnesses.md) of a later write. The dead one never answers. The simulator's operator confirms the disks, which hides the wait from its seeds.
 
-**Options.** A limit on the wait would lose a write whose only witness is cut off.
+**Why it stays.** Two runs look the same to all that run. In A, three voters restart, and another proxy dies. In B, those three alone have a write, which that proxy has just confirmed. They are restored, and it is cut off.
+Whatever serves in A loses the write in B, and `TestRestoredVotersWaitForASilentProxyThatMayKnowBetter` forbids that. So Fletch waits for every witness that it can name, and [resumes only where it can name none](bug-1461-no-witness-is-left.md).
+
+**An option that lost.** If every write had two witnesses outside its shelf, an inquiry could do without any one. But writes would then have to stop whenever two are out of reach, and two deaths would bring this wait back.
 
 **Test.** `TestThreeRestartedVotersGoOnThoughAnUnrelatedProxyDies` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 1316: a snapshot overwrites a log that has lost writes
 
-State: open
+State: fixed
 
 Found by: a review of the witnesses
 
@@ -8,6 +8,11 @@ Found by: a review of the witnesses
 
 **Cause.** The replica is sent a snapshot from beyond its log's end, and so cannot tell that its history differs.
 
-**Options.** A snapshot could name where each earlier term ended. That changes the format.
+**Fix.** From cluster version 3, a snapshot says where each of the last 128 terms began. A replica whose last commit is not in that history sets its log aside. So does one that is older than all 128.
 
-**Test.** `TestAReplicaOfAForgottenTermSetsItsLogAsideBeforeASnapshot` is expected to fail.
+**What failed on the way.** The test still failed, since a disk learns that an entry has committed only with the next. The lost write was the last, and looked like the uncommitted end that any power cut leaves.
+A replica now starts from its proxy's own mark, which is saved within a second. An entry of whose commit the disk has no trace is still overwritten, as Raft must.
+
+**Tests.** `TestAReplicaOfAForgottenTermSetsItsLogAsideBeforeASnapshot`, which now gives the disk one of those two traces, and `TestAReplicaThatMerelyMissedSomeTermsSetsNothingAside`.
+
+**Cost.** At most 2.5 kB in each snapshot.

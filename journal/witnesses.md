@@ -46,5 +46,5 @@ The simulator does not time the new code. Marking an answer and noting it take 3
 ## What is left
 - We had overlooked witnesses that join after the copies: [bug 395](bug-395-a-witness-that-joined-after-the-copies.md).
 - The model's search with witnesses has one entry or none. With two it did not end in four minutes, so the rule for a deposed leader has only its test.
-- An answer that is still on its way when its origin is asked is not yet known there. It would have to be delayed for longer than the voters' restore and restart.
-- A returning disk that is sent a snapshot from beyond its log's end cannot tell that its history differs, and keeps nothing aside.
+- Later fixes: [a message that outlasts the inquiry](bug-1193-a-message-outlasts-the-inquiry.md), [a snapshot over a differing log](bug-1316-a-snapshot-overwrites-a-differing-log.md), and [an origin that is a voter](bug-1460-a-voter-is-its-own-witness.md).
+- [Bug 1461](bug-1461-no-witness-is-left.md) has what remains.
