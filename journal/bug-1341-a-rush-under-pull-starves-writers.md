@@ -17,4 +17,4 @@ So the long waits are older than the fix, and as frequent. They may have become 
 
 **Fix.** None. The fix of bug 1190 stays, since that bug lost confirmed writes.
 
-**Test.** `TestUnderPullAHotObjectStarvesNoneOfItsWriters` is expected to fail, with its seed and limits as they were. A failed attempt or an unserved write still fails the gate.
+**Test.** `TestUnderPullAHotObjectStarvesNoneOfItsWriters` is expected to fail, with its limits as they were. Any change of timing decides anew which seeds show it, so it plays them in turn until one does. A failed attempt or an unserved write still fails the gate.
