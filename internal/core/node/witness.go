@@ -61,7 +61,7 @@ func newWitness(e *env.Env, replicas *replicaSet, saved wire.KnownMarks) *witnes
 		env: e, replicas: replicas, saver: newMarkSaver(), spokeAfter: map[object.ShelfID]uint64{},
 		wanted: map[replica.GroupID]inquiry{}, answered: map[object.ProxyID]time.Duration{},
 		terms: termCheck{env: e, shelves: map[object.ShelfID]*checkedTerm{}}, unmarked: parked{env: e},
-		second: secondWitness{env: e, suspected: replicas.host.Suspected},
+		second: secondWitness{env: e, suspected: func(id object.ProxyID) bool { return replicas.host.Suspected(id) }},
 	}
 	w.noteAll(saved)
 	clear(w.saver.changed)
