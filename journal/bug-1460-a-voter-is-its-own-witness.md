@@ -15,9 +15,16 @@ The same held for a proxy that serves while the atlas still calls it silent, sin
 **Options that lost.**
 - Wait for a fourth voter. In this scenario there is none, and a restore of all five would still be silent.
 - Have the mark saved beside the commit, and not after it. A mark of an entry that then fails to commit would stop a sound shelf.
-- Never confirm without such a witness. A cluster of five proxies has none, and one of six would stop with any one death. So after a second without an answer, writes go without until one comes. That is part of [bug 1461](bug-1461-no-witness-is-left.md).
+- Never confirm without such a witness. A cluster of five proxies has none, and one of six would stop with any one death. So after half a second without an answer, writes go without until one comes. That is part of [bug 1461](bug-1461-no-witness-is-left.md).
 
 **Tests.** `TestAWriteAtAVoterHasAWitnessOutsideItsShelf`, `TestAWriteAtAProxyThatCountsAsSilentHasAnotherWitness`, and `spec/witness.pml`. The scenario now ends in `old_disks`.
 
 **Cost.** A write whose proxy votes in its shelf waits for a round trip to the witness, and a sync there. With three proxies in a region, the witness is a neighbour.
-With fewer it is often in another region, so such a write takes about twice as long. If the only possible witness falls silent, writes wait for a second, once.
+With fewer it is often in another region, so such a write takes about twice as long. If the only possible witness falls silent, writes wait for half a second, once.
+
+| Median on the timed simulator, one run each | Version 2 | Version 3 |
+|---|---|---|
+| a hold from an allotment, 8 regions of 2 | 23.5 ms | 47.0 ms |
+| a checkout at overloaded proxies, 5 regions of 3 | 422 ms | 549 ms |
+
+The second was 645 ms while a held answer kept its place in its origin's window. The two tests of those figures keep their limits at version 2, and have this cost added at version 3.

@@ -6,7 +6,7 @@ Found by: a reading of [the bound on old disks](the-bounds.md)
 
 **How it shows.** Most voters of a shelf are restored from copies. They resume without a confirmed write if every proxy that knew of it is one of these:
 
-1. It was restored too, wiped or removed. A write that is under a few seconds old has one witness outside its shelf. It has none if the cluster has no other proxy, or none had answered for a second.
+1. It was restored too, wiped or removed. A write that is under a few seconds old has one witness outside its shelf. It has none if the cluster has no other proxy, or none had answered for half a second.
 2. It joined after the copies, all proxies that knew of that were restored, and it reaches none of them within 5 s of their start. They stop when it does.
 
 **Why no design can tell.** In run A, the power fails everywhere at the moment of the copies. Each case then shows every proxy the same disk and the same messages as A.

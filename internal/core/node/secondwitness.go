@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// saveTime is how long a witness may take, beyond the round trip, before more are asked.
+	// saveTime is how long a witness may take, beyond the round trip and the waits that load adds, before more are asked.
 	saveTime = replica.TickEvery
-	// witnessPatience is how long it takes to find that no witness is within reach.
-	witnessPatience = time.Second
+	// witnessPatience is how long it takes to find that no witness is within reach: twice the longest round trip.
+	witnessPatience = 500 * time.Millisecond
 	// maxWitnessesAsked is reached well within that time.
 	maxWitnessesAsked = 16
 )
@@ -29,6 +29,7 @@ const (
 type secondWitness struct {
 	env       *env.Env
 	suspected func(object.ProxyID) bool
+	onHeld    func(a *wire.Answer, atMost time.Duration)
 	release   func(*wire.Answer)
 
 	shelves      []*unwitnessed
@@ -75,6 +76,7 @@ func (s *secondWitness) hold(a *wire.Answer, mark object.Mark) {
 		s.count++
 		s.bytes += size
 		u.held = append(u.held, heldWrite{a, mark, s.env.Now, size})
+		s.onHeld(a, 2*witnessPatience)
 	}
 }
 
@@ -149,7 +151,7 @@ func (s *secondWitness) releaseUpTo(u *unwitnessed, mark object.Mark) {
 func (s *secondWitness) tick() {
 	now := s.env.Now
 	for _, u := range s.shelves {
-		if now-u.widenedAt > 2*witnessPatience && !u.alone {
+		if now-u.widenedAt > 4*witnessPatience && !u.alone {
 			u.width = 1
 		}
 		if u.alone && now-u.widenedAt > witnessPatience {
@@ -164,7 +166,7 @@ func (s *secondWitness) tick() {
 		case now-since > witnessPatience && u.width == maxWitnessesAsked:
 			u.alone = true
 			s.releaseUpTo(u, u.newest)
-		case now-since > 2*s.env.OneWay(asked[0])+saveTime && now-u.widenedAt >= saveTime:
+		case now-since > 2*s.env.OneWay(asked[0])+saveTime+4*s.env.Delay && now-u.widenedAt >= saveTime:
 			u.width = min(2*u.width, maxWitnessesAsked)
 			u.widenedAt, u.due = now, true
 		}
