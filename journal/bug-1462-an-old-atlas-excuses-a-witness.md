@@ -4,7 +4,7 @@ State: fixed
 
 Found by: a reading of [the bound on old disks](the-bounds.md)
 
-**How it showed.** In the simulator. All proxies but a dead one were copied. That one came back, confirmed a write, and was cut off. The others were restored, and served the old value.
+**How it showed.** In the simulator. All proxies but a dead one were copied. That one came back, confirmed a write, and was cut off. The others were restored, and resumed without it.
 
 **Cause.** An inquiry excuses a proxy that the atlas calls silent. But that atlas was an old copy too.
 
