@@ -71,6 +71,7 @@ func (s *stage) add(name, region string, shelves object.ShelfID) {
 
 func (s *stage) Atlas() *atlas.Atlas { return s.atlas }
 
+func (*stage) KnowsTime() bool                              { return true }
 func (*stage) Wall() object.Millis                          { return object.Millis(time.Now().UnixMilli()) }
 func (*stage) Complete() bool                               { return true }
 func (*stage) Prove(time.Duration) bool                     { return true }

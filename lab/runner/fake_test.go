@@ -165,6 +165,8 @@ func (f *fake) CommandSince(atlas.Command, atlas.Version, time.Duration) node.Co
 func (f *fake) Status(time.Duration) *atlas.ClusterStatus { return &atlas.ClusterStatus{Settled: true} }
 func (f *fake) Atlas() *atlas.Atlas                       { return f.atlas }
 
+func (*fake) KnowsTime() bool { return true }
+
 func (*fake) Wall() object.Millis { return object.Millis(time.Now().UnixMilli()) }
 
 func (*fake) Complete() bool { return true }

@@ -6,6 +6,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 const (
@@ -15,13 +16,14 @@ const (
 )
 
 // clockSync keeps the cluster's time: the median of the times of the groups that have a replica here.
-// While none of them knows its time, it counts on with the monotonic clock. So this proxy's own
-// wall clock is believed only from its start until then.
+// While none of them knows its time, it counts on with the monotonic clock. Until one first does, it goes by
+// its peers. So this proxy's own wall clock is believed only from its start until it is told the time.
 type clockSync struct {
 	env *env.Env
 	// early and late are that median, with ties going to the earlier and to the later time. So early <= late.
 	early, late replica.Epoch
 	knownAt     time.Duration // when a group last told it
+	told        bool          // whether a group or a peer ever has
 	doubts      int           // for how many ticks in a row the groups have told a time that goes back
 }
 
@@ -80,8 +82,29 @@ func (c *clockSync) tick(heard heardTimes) {
 		c.doubts++
 		return
 	}
-	c.early, c.late, c.knownAt, c.doubts = early, late, c.env.Now, 0
+	c.knownAt, c.doubts = c.env.Now, 0
+	c.set(early, late)
+}
+
+func (c *clockSync) set(early, late replica.Epoch) {
+	c.early, c.late, c.told = early, late, true
 	c.env.WallAtZero = early.At(0)
+}
+
+// forPeers is the time for a pong, or 0. One that a peer has told is not passed on, so none goes round in a circle.
+func (c *clockSync) forPeers() object.Millis {
+	if c.knownAt == 0 || c.env.View.Format.InUse < wire.WallSince {
+		return 0
+	}
+	return c.wall()
+}
+
+// onPong serves a proxy that no group has told the time. It believes the first prompt answer, and then only the atlas's leader.
+func (c *clockSync) onPong(m *wire.Pong) {
+	took := object.Millis((c.env.Now - m.Stamp).Milliseconds())
+	if m.Wall != 0 && c.knownAt == 0 && (!c.told || m.Leads) && 0 <= took && took <= smallStep {
+		c.set(replica.EpochOf(m.Wall, c.env.Now), replica.EpochOf(m.Wall, m.Stamp))
+	}
 }
 
 // raise takes a time that has surely been reached.

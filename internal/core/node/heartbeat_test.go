@@ -45,12 +45,12 @@ func TestAProxyWithASlowDiskReportsOnlyWhileItLeads(t *testing.T) {
 func TestTheAtlasIsOfferedToProxiesThatLagButNotToAllAtOnce(t *testing.T) {
 	f := newFixture()
 	h := newHeartbeat(f)
-	h.onPing(2, &wire.Ping{Atlas: f.View.Version}, true, false)
+	h.onPing(2, &wire.Ping{Atlas: f.View.Version}, true, false, 0)
 	if len(takeSent[atlas.Update](f)) != 0 {
 		t.Error("it went to a proxy that has it")
 	}
-	h.onPing(3, &wire.Ping{Atlas: 1}, true, false)
-	h.onPing(4, &wire.Ping{Atlas: 1}, true, false)
+	h.onPing(3, &wire.Ping{Atlas: 1}, true, false, 0)
+	h.onPing(4, &wire.Ping{Atlas: 1}, true, false, 0)
 	if n := len(takeSent[atlas.Update](f)); n != 1 {
 		t.Errorf("it was sent %d times", n)
 	}

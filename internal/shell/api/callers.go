@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
@@ -17,6 +18,10 @@ func (s *Server) authenticate(x *exchange) *problem.Problem {
 	secret := x.secret()
 	if len(secret) == 0 {
 		return problem.Unauthorized.Because("send a token, as Authorization: Bearer TOKEN")
+	}
+	// The routes that end an outage cannot wait for the time, which only a group with a leader has.
+	if !s.backend.KnowsTime() && x.freshness == node.CaughtUp && s.auth.Expires(secret) {
+		return problem.Unavailable.Because("this proxy has just started, and cannot tell yet whether the token has expired")
 	}
 	x.conn.Socket.Deadline = x.Arrived.Add(x.Timeout + admit.Leeway)
 	checkedAt, p := s.auth.Authenticate(&x.incoming, secret)

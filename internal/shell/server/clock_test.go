@@ -12,7 +12,7 @@ func TestTokensAreJudgedByTheTimeOfTheCoresLastRound(t *testing.T) {
 	l := &loop{wall: new(wallClock)}
 	judge := operations.NewClock(backend{loop: l})
 	for _, atZero := range []object.Millis{1_000_000, 9_000_000, 5_000_000} {
-		l.clusterTime.set(atZero)
+		l.clusterTime.set(atZero, true)
 		earliest := atZero + object.Millis(clock.Mono().Milliseconds())
 		if got := judge.Now(); got < earliest || got > atZero+object.Millis(clock.Mono().Milliseconds()) {
 			t.Errorf("the core says %d, and the clock %d", earliest, got)

@@ -95,7 +95,7 @@ func (s *Authenticator) Authenticate(x *Request, secret []byte) (now object.Mill
 	hash := sha256.Sum256(secret)
 	x.Connection.Socket.Rest() // the clock may wait for the core
 	switch token := s.FindToken(hash); {
-	case token == nil && bytes.Count(secret, []byte(".")) == 2:
+	case token == nil && isJWT(secret):
 		now = s.clock.Now()
 		identity, err := s.users.Verify(secret, hash, now, x.Connection.Socket.SpendOnToken, x.awaitKey)
 		if errors.Is(err, errNoKeyYet) {
@@ -118,6 +118,16 @@ func (s *Authenticator) Authenticate(x *Request, secret []byte) (now object.Mill
 		x.Token = token
 	}
 	return now, nil
+}
+
+func isJWT(secret []byte) bool { return bytes.Count(secret, []byte(".")) == 2 }
+
+// Expires reports whether it takes the time to judge a token.
+func (s *Authenticator) Expires(secret []byte) bool {
+	if token := s.FindToken(sha256.Sum256(secret)); token != nil {
+		return token.Expires != 0
+	}
+	return isJWT(secret)
 }
 
 // mayBeNew is for a token that was not found. It looks again, since the atlas may have become complete meanwhile.

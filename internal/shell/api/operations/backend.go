@@ -27,6 +27,8 @@ type Backend interface {
 	Stats() node.Stats
 	// Wall is the cluster's time, as the core knows it now. It is called for most requests, and must not wait.
 	Wall() object.Millis
+	// KnowsTime reports whether all later results of Wall are the cluster's time, and not this machine's own.
+	KnowsTime() bool
 	// Atlas is the newest version, and never nil. It is called for every request,
 	// so it must cost no more than an atomic load.
 	Atlas() *atlas.Atlas
