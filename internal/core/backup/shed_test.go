@@ -41,3 +41,20 @@ func TestAProxyThatIsShortOfMemoryGivesUpItsNewestCut(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullProxyKeepsItsOldestCutWhileLittleChanges(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		const name = "osaka-2"
+		for range 20 {
+			s.Create(name)
+		}
+		m, cut := s.Machine(name), announce(s, "a", atlas.CutNotice)
+		kept := func() bool { return m.Core().Part(cut, s.Shelf(name)) != nil }
+		s.Await("the marker", kept)
+		m.SetMemory(20 * 200) // as if they took no more than the part does
+		s.Advance(time.Second)
+		if !kept() {
+			t.Error("it has given up its only part")
+		}
+	})
+}
