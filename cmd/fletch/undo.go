@@ -163,6 +163,8 @@ func parseCulprit(r *undo.Revert, writer string) error {
 // checkSpan refuses the reverts that could bring back a bad value, or undo good ones, and still report success.
 func checkSpan(r *undo.Revert) error {
 	switch {
+	case !r.Until.IsZero() && !r.Until.After(r.Since):
+		return errors.New("--until must be after --since")
 	case r.Operation != "":
 	case r.Module == "" && r.Until.IsZero():
 		return hinted(errors.New("--since alone would also undo every later write"), "add --until, --written-by or --operation")

@@ -75,6 +75,7 @@ func TestBadCodeIsRevertedAndLaterChangesStay(t *testing.T) {
 		says, want string
 	}{
 		{"revert --prefix p/ --written-by tally@2 --since 1h", 1, "does not reach back", "0;21;0;null;0;"},
+		{"revert --prefix p/ --since 1s --until 2s", 1, "must be after", "0;21;0;null;0;"},
 		{"revert --key= --operation " + later, 1, "--key is empty", "0;21;0;null;0;"},
 		{revert + " --dry-run", 0, "3 of 5 keys would be", "0;21;0;null;0;"},
 		{revert, 1, "2 keys are left", "11;21;0;40;null;"},

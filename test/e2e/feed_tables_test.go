@@ -145,3 +145,39 @@ func TestARunningFollowerTakesADeleteOrADropForAGap(t *testing.T) {
 		check(t, table.Close())
 	}
 }
+
+func TestATableHasTheSameTextInAnyEncoding(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	psql(t, url, "CREATE DATABASE western ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0")
+	url += "&dbname=western"
+	table, err := follow.ToPostgres(url, "orders", "the test", time.Hour)
+	check(t, err)
+	defer func() { _ = table.Close() }()
+	_, err = table.Resume(t.Context())
+	check(t, err)
+	check(t, table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "1", Changes: []client.FeedChange{{Key: "k", Version: 1, Value: []byte(`"Zoë"`)}}}}))
+	if got := psql(t, url+"&client_encoding=UTF8", "SELECT value FROM orders"); got != `"Zoë"` {
+		t.Errorf("the table has %s", got)
+	}
+}
+
+func TestAStepThatGetsNoAnswerIsTriedAgainWithMorePatience(t *testing.T) {
+	t.Parallel()
+	c, url, command := threeOrders(t)
+	c.admin().types(command+"orders", 0, "")
+	psql(t, url, `CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(3); RETURN NEW; END';
+		CREATE TRIGGER slow BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION slow()`)
+	c.admin().types("put order/4 4", 0, "")
+	table, err := follow.ToPostgres(url, "orders", psql(t, url, "SELECT source FROM orders_cursor"), time.Hour)
+	check(t, err)
+	defer func() { _ = table.Close() }()
+	table.Patience = time.Second
+	notes := 0
+	follower := follow.Follower{Cluster: c.at("osaka-1"), Feed: "orders", To: table, UntilCaughtUp: true, Note: func(string, ...any) { notes++ }}
+	check(t, follower.Run(within(t)))
+	expectRows(t, url, "orders", 4)
+	if notes < 2 {
+		t.Errorf("it has told of %d waits", notes)
+	}
+}

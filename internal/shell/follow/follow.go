@@ -26,6 +26,9 @@ type Destination interface {
 // ErrIncomplete says that somebody has removed part of what a destination had kept. It counts as a gap.
 var ErrIncomplete = errors.New("has lost rows that its follower had put there")
 
+// errSilent need not be an outage, since a step may just be large.
+var errSilent = errors.New("no answer")
+
 // Step is a page, and what it means for the snapshot that a destination may be loading.
 type Step struct {
 	client.FeedPage
@@ -73,7 +76,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		case IsGap(err) && f.OnGap == Resnapshot, refused != nil && refused.Code == "snapshot_expired":
 			f.Note("%v; taking a new snapshot", err)
 			fresh = true
-		case !passes(err) || f.UntilCaughtUp:
+		case !passes(err) || f.UntilCaughtUp && !errors.Is(err, errSilent):
 			return err
 		default:
 			f.Note("%v; trying again", err)

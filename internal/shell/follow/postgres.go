@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ import (
 //
 // Values are of the type json, since jsonb refuses some, such as "\u0000".
 type Table struct {
+	// Patience is how long a step may take. It doubles with each in a row that takes longer, so a large one ends too.
+	Patience time.Duration
+
 	config *pgx.ConnConfig
 	name   string
 	source string
@@ -31,6 +35,7 @@ type Table struct {
 
 	conn       *pgx.Conn
 	connected  bool // ever
+	timeouts   int  // since the last step that was kept
 	cursor     string
 	inSnapshot bool
 	whole      bool   // false from the discovery that rows are gone until the next step
@@ -48,7 +53,12 @@ func ToPostgres(url, table, source string, keep time.Duration) (*Table, error) {
 		return nil, fmt.Errorf("a table's name has up to 50 of a-z 0-9 _, perhaps after a schema and a dot, unlike %q", table)
 	}
 	config, err := pgx.ParseConfig(url)
-	return &Table{config: config, name: table, source: source, forgetAfter: 2*keep + time.Hour}, err
+	if err != nil {
+		return nil, err
+	}
+	config.RuntimeParams["client_encoding"] = "UTF8" // or the server would take our bytes for its own encoding
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, time.Minute)
+	return &Table{Patience: time.Minute, config: config, name: table, source: source, forgetAfter: 2*keep + time.Hour}, nil
 }
 
 var tableInSQL = regexp.MustCompile(`\bT(_[a-z]+)?\b`)
@@ -106,7 +116,7 @@ func (t *Table) Resume(ctx context.Context) (_ string, err error) {
 		return "", t.judge(err)
 	}
 	t.connected = true
-	err = pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error { return t.claim(ctx, tx) })
+	err = t.transact(ctx, t.claim)
 	if err != nil {
 		return "", t.judge(err)
 	}
@@ -114,6 +124,19 @@ func (t *Table) Resume(ctx context.Context) (_ string, err error) {
 		return t.cursor, fmt.Errorf("the table %s %w", t.name, ErrIncomplete)
 	}
 	return t.cursor, nil
+}
+
+// transact gives up on a connection that has gone silent.
+func (t *Table) transact(ctx context.Context, do func(context.Context, pgx.Tx) error) error {
+	patience := t.Patience << t.timeouts
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSilent)
+	defer cancel()
+	err := pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error { return do(ctx, tx) })
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		t.timeouts++
+		return fmt.Errorf("%w within %v", errSilent, patience)
+	}
+	return err
 }
 
 // refusal marks an error of the follower's own, which no new connection cures.
@@ -140,13 +163,13 @@ var errOvertaken = refusal{errors.New("another follower is writing to this table
 // Keep implements Destination.
 func (t *Table) Keep(ctx context.Context, step Step) error {
 	const noSuchTable = "42P01"
-	err := pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error { return t.keep(ctx, tx, &step) })
+	err := t.transact(ctx, func(ctx context.Context, tx pgx.Tx) error { return t.keep(ctx, tx, &step) })
 	if said, ok := errors.AsType[*pgconn.PgError](err); ok && said.Code == noSuchTable {
 		return Passing{t.judge(err)} // Resume sees to it
 	} else if err != nil {
 		return t.judge(err)
 	}
-	t.cursor, t.inSnapshot, t.whole = step.Cursor, step.Snapshot, true
+	t.cursor, t.inSnapshot, t.whole, t.timeouts = step.Cursor, step.Snapshot, true, 0
 	return nil
 }
 
