@@ -523,9 +523,9 @@ A tester who had not made the change read each of these, but for the last.
 | The tests of a full disk, of a recovery's gap and of reverts in feeds; the simulator's checkpoints | They follow the new rules. Some had started before their feed | as strict, or stricter |
 | The tests of an empty list of keys, and of an erasure's wait | Each had lost a check, which is back | as strict |
 | The tests of forgotten commands | 1,100 commands for 300, since the atlas remembers more | as strict |
-| `TestUpgradesUnderFaults` | 16 seeds from two versions, for 8 from one | broader, but four seeds no longer start from version 1, and its guard is pooled |
+| `TestUpgradesUnderFaults` | Its 8 seeds and its guard, for each of two versions | broader |
 | `TestSpeculationCostsOnlyTime` | 8 seeds for 4 | as strict on answers, looser on whether anything ran ahead |
-| `TestTheCrewAnswersAsTheServerDoes` | A connection's first request takes a new way | it no longer compares that request |
+| `TestTheCrewAnswersAsTheServerDoes` | A connection's first request takes a new way | as strict: all four ways are compared |
 | `TestLongRequestsThatNeverEndKeepNoWatchOut` | Another probe | one of its three checks can no longer fail |
 | The stories of held plans | The better log's value must win | stricter, but version 2 has lost one case |
 | `TestUnderPullAHotObjectStarvesNoneOfItsWriters` | Expected to fail, as [bug 1341](bug-1341-a-rush-under-pull-starves-writers.md) | weaker until that is mended |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -90,13 +91,13 @@ type Upgrade struct {
 	Refusals int
 }
 
-// earlierVersions is the number of versions from which an upgrade may start. The seeds take them in turn.
+// earlierVersions is the number of versions from which an upgrade may start.
 const earlierVersions = uint64(format.Newest - format.Oldest)
 
 func newUpgrade(n *nemesis) *upgrade {
 	u := &upgrade{
 		nemesis: n, draws: newRng(n.plan.Seed, upgradeStream),
-		old: format.Range{Oldest: format.Oldest, Newest: format.Oldest + format.Version(n.plan.Seed%earlierVersions)},
+		old: format.Range{Oldest: format.Oldest, Newest: cmp.Or(n.plan.UpgradeFrom, format.Oldest+format.Version(n.plan.Seed%earlierVersions))},
 		new: format.Range{Oldest: format.Oldest, Newest: max(format.Newest, format.Oldest+1)},
 	}
 	if n.plan.Upgrade {

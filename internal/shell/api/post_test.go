@@ -111,11 +111,11 @@ func TestTheCrewAnswersAsTheServerDoes(t *testing.T) {
 		{"nonsense\r\n\r\n", false},
 	} {
 		for _, fail := range []object.Status{object.Succeeded, object.Overloaded, object.TimedOut} {
-			var answers [3]string // by the server, by the crew, and by the crew after a wait at the door
+			var answers [4]string // by the server, by the crew, by the crew after a wait at the door, and on a new connection
 			for crewed := range answers {
 				h := start(t, Config{Limits: Limits{Park: 20 * time.Millisecond}})
 				h.send("PUT /v1/objects/a", "1")
-				w := []func(*testing.T) *wire{h.irregular, h.regular, h.regular}[crewed](t)
+				w := []func(*testing.T) *wire{h.irregular, h.regular, h.regular, h.dial}[crewed](t)
 				h.started.Store(0)
 				answered := make(chan struct{})
 				if crewed == 2 {
@@ -127,12 +127,12 @@ func TestTheCrewAnswersAsTheServerDoes(t *testing.T) {
 				close(answered)
 				must(t, err)
 				answers[crewed] = varying.ReplaceAllString(string(answer), "~")
-				if started := h.started.Load() > 0; started != (c.started && crewed > 0) {
+				if started := h.started.Load() > 0; crewed < 3 && started != (c.started && crewed > 0) {
 					t.Errorf("%.200q: started is %v", c.request, started)
 				}
 			}
-			if answers[0] != answers[1] || answers[0] != answers[2] {
-				t.Errorf("%.200q: the server says\n%s\nand the crew\n%s\nand after a wait\n%s", c.request, answers[0], answers[1], answers[2])
+			if answers[0] != answers[1] || answers[0] != answers[2] || answers[0] != answers[3] {
+				t.Errorf("%.200q: the server says\n%s\nand the crew\n%s\nand after a wait\n%s\nand at first\n%s", c.request, answers[0], answers[1], answers[2], answers[3])
 			}
 		}
 	}
