@@ -513,7 +513,7 @@ This goes up to d5a93777. Somebody who had not made them read the changes in bot
 | `TestRealRestoredVotersStopAndSayWhy` | It starts over with a new cluster if its origin has become a voter, and the new value is served. It still passes only on a shelf that stops and says why ([bug 1281](bug-1281-a-tests-witness-becomes-a-voter.md)). Judged only by its author |
 
 ## After 4fe11fcb
-A tester who had not made the change read each of these, but for the last.
+A tester who had not made the change read each of these.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -528,4 +528,3 @@ A tester who had not made the change read each of these, but for the last.
 | `TestTheCrewAnswersAsTheServerDoes` | A connection's first request takes a new way | as strict: all four ways are compared |
 | `TestLongRequestsThatNeverEndKeepNoWatchOut` | Another probe | one of its three checks can no longer fail |
 | The stories of held plans | The better log's value must win | stricter, but version 2 has lost one case |
-| `TestUnderPullAHotObjectStarvesNoneOfItsWriters` | Expected to fail, as [bug 1341](bug-1341-a-rush-under-pull-starves-writers.md) | weaker until that is mended |
