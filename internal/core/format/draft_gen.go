@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "872ab64547357d49"
+const goldenDigest = "36e162ff77041beb"
