@@ -72,9 +72,6 @@ func TestTheFirstWriteAlongAnOldArrowToAStrandedObjectIsRefused(t *testing.T) {
 }
 
 func TestAFloodOfAStrandedShelfSendsNoOtherCallerFarAway(t *testing.T) {
-	if knownbug.Fails(t, 1303, "after another's flood") {
-		return
-	}
 	story.Run(t, func(s *story.Stage) {
 		const flood, modest = 1, 2
 		key := s.Create("osaka-3")

@@ -64,7 +64,7 @@ func (s *submitter) startOver(running *operation, found []object.Key) {
 		if allSucceeded(answers) {
 			windows.apply(s.windowFor(op, running.priority), r.place.claim, span{r.began, r.deadline}, leave)
 		} else {
-			leave(place{}, windows.strandedRefusal(running.priority))
+			leave(place{}, windows.strandedRefusal(running.priority, op.Caller))
 		}
 	})
 }

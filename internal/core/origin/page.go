@@ -103,7 +103,7 @@ func (p *reading) readLacking(then func()) {
 	for i := range p.entries {
 		if e := &p.entries[i]; e.lacking {
 			awaited++
-			p.reads.read(wire.Read{Listing: true, MaxBytes: e.size}, e.key, p.deadline-p.env.Now, func(answer *wire.Answer) {
+			p.reads.read(wire.Read{Listing: true, MaxBytes: e.size}, 0, e.key, p.deadline-p.env.Now, func(answer *wire.Answer) {
 				if answer.Outcome.Status == object.Succeeded {
 					e.take(answer)
 				} else {
