@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
@@ -14,32 +16,79 @@ import (
 // They also borrow what data leaves free, since each compiling holds up the whole proxy.
 const modulesPart = 4
 
-// modules compiles the atlas's procedures as they are needed.
+// After a module has been compiled again, the next one waits restPerByte of its size, and longestRest at most.
+// That is about four times what the compiling took.
+const restPerByte, longestRest = 16 * time.Nanosecond, 800 * time.Millisecond
+
+// modules compiles the atlas's procedures as they are needed. If those in use do not fit, they push each
+// other out. Their calls then wait for each other's rests, and the proxy keeps most of its time for the others.
 //
 // Invariant: all but the one that was last compiled fit into their part.
 type modules map[string]*compiled
 
+// compiled outlasts its module's code, since a call's origin needs only the rest.
 type compiled struct {
-	version uint64
-	module  *procedure.Module // nil if it does not compile
-	usedAt  time.Duration
+	version    uint64
+	procedures []string // in order
+	priorities map[string]object.Priority
+
+	module    *procedure.Module // nil if it does not compile, or was pushed out
+	pushedOut bool
+	usedAt    time.Duration
+	restUntil time.Duration
 }
 
-// find takes the share for data, of which 0 is no limit.
-func (m modules) find(e *env.Env, name string, share int) (module *procedure.Module, version uint64) {
+// describe returns nil unless a module is deployed. It takes the share for data, of which 0 is no limit.
+func (m modules) describe(e *env.Env, name string, share int) *compiled {
 	deployed := e.View.Module(name)
 	if deployed == nil {
-		return nil, 0
+		return nil
 	}
 	found := m[name]
 	if found == nil || found.version != deployed.Version {
-		m.trim(e, roomForModules(e, share))
-		found = &compiled{version: deployed.Version}
-		found.module, _ = procedure.Compile(name, deployed.Source) // the API has refused any that does not compile
-		m[name] = found
+		found = m.compile(e, deployed, share)
+	}
+	return found
+}
+
+func (m modules) compile(e *env.Env, deployed *atlas.Module, share int) *compiled {
+	m.trim(e, roomForModules(e, share))
+	made := &compiled{version: deployed.Version, usedAt: e.Now}
+	if module, err := procedure.Compile(deployed.Name, deployed.Source); err == nil { // the API has refused any other
+		made.module, made.procedures, made.priorities = module, module.Procedures(), module.Priorities()
+	}
+	m[deployed.Name] = made
+	return made
+}
+
+func (c *compiled) has(function string) bool {
+	_, has := slices.BinarySearch(c.procedures, function)
+	return has
+}
+
+// find returns a module's code, or nil while that has to wait.
+func (m modules) find(e *env.Env, name string, share int) (module *procedure.Module, version uint64) {
+	found := m.describe(e, name, share)
+	if found == nil {
+		return nil, 0
+	}
+	if found.pushedOut && !m.rests(e.Now) {
+		found = m.compile(e, e.View.Module(name), share)
+		if found.module != nil {
+			found.restUntil = e.Now + min(time.Duration(found.module.Size())*restPerByte, longestRest)
+		}
 	}
 	found.usedAt = e.Now
 	return found.module, found.version
+}
+
+func (m modules) rests(now time.Duration) bool {
+	for _, kept := range m {
+		if now < kept.restUntil {
+			return true
+		}
+	}
+	return false
 }
 
 // roomForModules is 0 if there is no limit.
@@ -58,7 +107,7 @@ func (m modules) giveWay(e *env.Env, share int) {
 	}
 }
 
-// trim forgets those that have been replaced or removed, and those used longest ago that do not fit.
+// trim forgets those that have been replaced or removed, and the code of those used longest ago that do not fit.
 func (m modules) trim(e *env.Env, room int) {
 	latestFirst := func(a, b string) int { return cmp.Or(cmp.Compare(m[b].usedAt, m[a].usedAt), cmp.Compare(a, b)) }
 	taken := 0
@@ -68,7 +117,7 @@ func (m modules) trim(e *env.Env, room int) {
 			delete(m, name)
 		case kept.module == nil:
 		case room > 0 && taken+kept.module.Size() > room:
-			delete(m, name)
+			kept.module, kept.pushedOut = nil, true
 		default:
 			taken += kept.module.Size()
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // tableModule takes at least tableBytes.
@@ -46,8 +45,8 @@ func TestCompiledModulesKeepToTheirPartOfTheMemory(t *testing.T) {
 	busy, _ := m.find(e, "m0", share)
 	for _, deployed := range e.View.Modules {
 		e.Now += time.Second
-		if module, _ := m.find(e, deployed.Name, share); !module.Has("price") || len(m) > fit+1 {
-			t.Fatalf("at %s, %d modules are kept", deployed.Name, len(m))
+		if module, _ := m.find(e, deployed.Name, share); !module.Has("price") || inMemory(m) > fit+1 {
+			t.Fatalf("at %s, %d modules are kept", deployed.Name, inMemory(m))
 		}
 		if again, _ := m.find(e, "m0", share); again != busy {
 			t.Fatal("a module that is in use was compiled again")
@@ -61,7 +60,7 @@ func compiledTwice(m modules, e *env.Env, share int) (count int) {
 	for _, deployed := range slices.Concat(e.View.Modules, e.View.Modules) {
 		e.Now += time.Millisecond
 		module, _ := m.find(e, deployed.Name, share)
-		if earlier := first[deployed.Name]; earlier != nil && earlier != module {
+		if earlier := first[deployed.Name]; earlier != nil && module != nil && earlier != module {
 			count++
 		}
 		first[deployed.Name] = module
@@ -79,17 +78,35 @@ func TestCompiledModulesBorrowWhatDataLeavesFree(t *testing.T) {
 		t.Errorf("an empty proxy has compiled %d modules again", count)
 	}
 	e.SpareMemory = 0
-	if m.giveWay(e, share); len(m) > fit {
-		t.Errorf("a full proxy keeps %d modules", len(m))
+	if m.giveWay(e, share); inMemory(m) > fit {
+		t.Errorf("a full proxy keeps %d modules", inMemory(m))
 	}
 }
 
 func TestModulesThatDoNotFitAreNotCompiledForEveryCall(t *testing.T) {
-	if knownbug.Fails(t, 1273, `calls has compiled its module again`) {
-		return
-	}
 	const fit = 4
-	if count := compiledTwice(modules{}, withModules(2*fit, tableModule, 1), modulesPart*fit*tableBytes); count == 2*fit {
-		t.Errorf("each of %d calls has compiled its module again", count)
+	const share = modulesPart * fit * tableBytes
+	m, e := modules{}, withModules(2*fit, tableModule, 1)
+	if count := compiledTwice(m, e, share); count != 1 {
+		t.Errorf("%d of %d calls within 8 ms have compiled their modules again", count, 2*fit)
 	}
+	for _, deployed := range e.View.Modules {
+		before := m[deployed.Name]
+		e.Now += longestRest
+		if described := m.describe(e, deployed.Name, share); described != before || !described.has("price") {
+			t.Errorf("a call's origin has compiled %s again, or lacks its procedure", deployed.Name)
+		}
+		if module, _ := m.find(e, deployed.Name, share); module == nil {
+			t.Errorf("%s is not compiled after the rest", deployed.Name)
+		}
+	}
+}
+
+func inMemory(m modules) (count int) {
+	for _, kept := range m {
+		if kept.module != nil {
+			count++
+		}
+	}
+	return count
 }
