@@ -1,13 +1,15 @@
-# Bug 1315: a running operation keeps a revoked token's connection
+# Bug 1315: a running operation kept a revoked token's connection
 
-State: open
+State: fixed
 
 Found by: a test of permissions from outside
 
-**How it shows.** A token is revoked while one of its writes is under way. That connection stays open until the write has its outcome or times out, where others end within 2 s.
+**How it showed.** A token was revoked while one of its writes was under way. That connection stayed open until the write had its outcome or timed out, where others ended within 2 s.
 
-**Cause.** The connection is spared so that the write's caller learns its outcome.
+**Cause.** The connection was spared so that the write's caller would learn its outcome.
 
-**Options.** To close it would make that outcome unknown for good, since a retry with the token is refused.
+**Fix.** A request under way has one second, whatever it waits for. The atlas is looked at twice a second. This replaces the rule of [bug 1223](bug-1223-slow-client-outlasts-its-revocation.md).
 
-**Test.** `TestARevokedTokensConnectionDoesNotOutlastASlowOperation` is expected to fail.
+**Test.** `TestARevokedTokensConnectionDoesNotOutlastASlowOperation`.
+
+**Cost.** The caller of a slower write or command is not told its outcome, and cannot retry with that token. That includes an admin who revokes her own token while a proxy is silent.

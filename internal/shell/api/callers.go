@@ -96,8 +96,17 @@ func (s *Server) whoami(x *exchange) *problem.Problem {
 	return x.AnswerWith(answer)
 }
 
+// revoking lets an admin who revokes her own token hear that this is confirmed, however long that takes.
+func revoking(handle handler) handler {
+	return func(x *exchange) *problem.Problem {
+		x.conn.Revoking.Store(true)
+		defer x.conn.Revoking.Store(false)
+		return handle(x)
+	}
+}
+
 // dismissEvery is how often the atlas is looked at for tokens that have been revoked.
-const dismissEvery = time.Second
+const dismissEvery = 500 * time.Millisecond
 
 // dismissRevoked ends the connections of revoked tokens, until done is closed. They could
 // otherwise be kept open for ever, with requests that need no token.
@@ -111,11 +120,8 @@ func (s *Server) dismissRevoked(done <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
-		if current := s.backend.Atlas(); current != seen && s.conns.Dismiss(s.auth.Revoked) {
-			ticker.Reset(dismissEvery / 2)
-		} else {
+		if current := s.backend.Atlas(); current != seen && !s.conns.Dismiss(s.auth.Revoked) {
 			seen = current
-			ticker.Reset(dismissEvery)
 		}
 	}
 }

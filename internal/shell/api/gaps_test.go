@@ -39,9 +39,6 @@ func TestTheFirstRequestOfAConnectionKeepsItsTimeout(t *testing.T) {
 }
 
 func TestARevokedTokensConnectionDoesNotOutlastASlowOperation(t *testing.T) {
-	if knownbug.Fails(t, 1315, "the connection is still open") {
-		return
-	}
 	h := start(t, Config{})
 	_, leaked := h.mint(client.TokenSpec{Name: "leaked", Scopes: []string{"write"}})
 	revoked, ended := make(chan struct{}), make(chan struct{})
@@ -53,6 +50,21 @@ func TestARevokedTokensConnectionDoesNotOutlastASlowOperation(t *testing.T) {
 	}})
 	w := h.dial(t).say("PUT /v1/objects/k HTTP/1.1\r\nHost: x\r\n" + leaked + "\r\nFletch-Timeout: 60s\r\nContent-Length: 1\r\n\r\n1")
 	<-revoked
+	must(t, w.SetReadDeadline(time.Now().Add(20*time.Second)))
+	if _, err := io.ReadAll(w); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection waits for its operation")
+	}
+}
+
+func TestARevokedTokensConnectionDoesNotWaitForItsFirstBody(t *testing.T) {
+	if knownbug.Fails(t, 1333, "the connection is still open") {
+		return
+	}
+	h := start(t, Config{Limits: Limits{Read: time.Hour}})
+	defer h.server.conns.CloseAll()
+	_, leaked := h.mint(client.TokenSpec{Name: "leaked", Scopes: []string{"write"}})
+	w := h.dial(t).say("PUT /v1/objects/k HTTP/1.1\r\nHost: x\r\n" + leaked + "\r\nContent-Length: 100\r\n\r\n1")
+	h.forgetToken("leaked")
 	must(t, w.SetReadDeadline(time.Now().Add(3*time.Second)))
 	if _, err := io.ReadAll(w); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the connection is still open 3 s after the revocation")

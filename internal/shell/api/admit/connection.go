@@ -15,10 +15,12 @@ import (
 type Connection struct {
 	Socket  Socket
 	Address netip.Prefix
-	// Dismissed is set if its latest token has been revoked. It then ends once it has no request under way that may have an effect.
+	// Dismissed is set if its latest token has been revoked. It then ends with its next answer, if not before.
 	Dismissed atomic.Bool
 	// Asking is set while its request only asks a question, and so may be cut off.
 	Asking atomic.Bool
+	// Revoking is set while its request waits for the confirmation of a revocation, which may be that of its own token.
+	Revoking atomic.Bool
 
 	state  atomic.Int32
 	visit  *visit // nil unless it is in the lobby
@@ -57,6 +59,9 @@ func (c *Connection) HasRequest() bool {
 	state := c.state.Load()
 	return state == serving || state == running
 }
+
+// IsEnding reports whether the proxy has begun to close the connection. Its reads fail before its writes would.
+func (c *Connection) IsEnding() bool { return c.state.Load() == condemned || c.Socket.closing.Load() }
 
 func (c *Connection) isRunning() bool { return c.state.Load() == running }
 

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// ordinaryShare is what two pages of a shop need: each a connection for its calls, and one for its watch.
 	// To have no more is no sign of greed.
 	ordinaryShare = 4
+	// lastAnswerTime lets a revoked token hear the outcome of an ordinary operation that it has begun.
+	lastAnswerTime = 900 * time.Millisecond
 )
 
 // Registry holds the open connections within their limit. When it is full, a new connection
@@ -62,6 +65,8 @@ type place struct {
 	queued *list.Element // nil once it is out
 	// shown is the latest token. Only the connection's own goroutine changes it, and so may read it without the lock.
 	shown Credential
+	// endsAt counts only while the connection is dismissed.
+	endsAt time.Time
 }
 
 func (r *Registry) Admit(c *Connection) bool {
@@ -174,15 +179,18 @@ func (r *Registry) CloseIdle() int {
 
 func (r *Registry) CloseAll() { r.sweep(Anything) }
 
-// Dismiss ends the connections whose latest token has been revoked. A request under way gets its answer first, unless it only asks a question.
-// It reports whether any is left. The next call ends those that are then waiting for their clients.
+// Dismiss ends the connections whose latest token has been revoked. A request under way has lastAnswerTime, unless it only asks a question.
+// It reports whether any is left for a later call.
 func (r *Registry) Dismiss(revoked func(Credential) bool) (left bool) {
+	now := time.Now()
 	r.sweep(func(c *Connection) bool {
 		if c.place.class == Anonymous || !revoked(c.place.shown) {
 			return false
 		}
-		stalls := c.Dismissed.Swap(true) && c.Socket.inCall.Load()
-		ends := c.condemnIfIdle() || (c.Asking.Load() || stalls) && c.condemnUnlessRunning()
+		if was := c.Dismissed.Swap(true); !was || c.Revoking.Load() {
+			c.place.endsAt = now.Add(lastAnswerTime)
+		}
+		ends := now.After(c.place.endsAt) || c.condemnIfIdle() || c.Asking.Load() && c.condemnUnlessRunning()
 		left = left || !ends
 		return ends
 	})

@@ -16,7 +16,6 @@ type Socket struct {
 	net.Conn
 	Account
 	closing  atomic.Bool
-	inCall   atomic.Bool // during a read or a write, which the client can draw out
 	first    [1]byte
 	held     bool
 	received int
@@ -65,9 +64,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return 1, nil
 	}
 	s.Rest()
-	s.inCall.Store(true)
 	n, err := s.Conn.Read(p[:min(len(p), longestRead)])
-	s.inCall.Store(false)
 	s.Swallowed += n
 	if err != nil {
 		return n, err
@@ -91,8 +88,6 @@ func (s *Socket) Write(p []byte) (int, error) {
 		defer s.chargeForWrite(time.Now())
 	}
 	s.Rest()
-	s.inCall.Store(true)
-	defer s.inCall.Store(false)
 	if s.Patience == 0 {
 		return s.Conn.Write(p)
 	}
