@@ -125,3 +125,20 @@ func TestACrowdsFirstTurnsKeepThePace(t *testing.T) {
 		t.Errorf("ten seconds' worth return in %v", last)
 	}
 }
+
+func TestWhoeverIsRefusedAfterASurgeDoesNotGoBehindAllOfIt(t *testing.T) {
+	const crowd = 20 * fewestReturns
+	var turns Turns
+	var line LastTurn
+	for shopper := range object.Caller(crowd) {
+		turns.GiveSparingly(&line, object.Normal, shopper, start)
+	}
+	for shopper := range object.Caller(200) {
+		if turn := turns.GiveSparingly(&line, object.Normal, crowd+shopper, start+5*time.Second); turn > earlyWithin {
+			t.Fatalf("shopper %d of a later stall is asked back in %v", shopper, turn)
+		}
+		if again := turns.GiveSparingly(&line, object.Normal, crowd+shopper, start+5*time.Second); again <= earlyWithin {
+			t.Fatal("she asks before her turn, and gets another early one")
+		}
+	}
+}

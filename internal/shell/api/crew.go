@@ -33,6 +33,13 @@ func (c *crew) do(job func()) {
 	c.summon()
 }
 
+// catchUp returns once all the jobs so far have begun.
+func (c *crew) catchUp() {
+	reached := make(chan struct{})
+	c.do(func() { close(reached) })
+	<-reached
+}
+
 func (c *crew) summon() {
 	if c.summoned || c.next == len(c.jobs) {
 		return

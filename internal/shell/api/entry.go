@@ -73,13 +73,16 @@ func (s *Server) admit(x *exchange, claim admission.Claim, handle handler) *prob
 		}
 		return problem.FromRequest(object.Unavailable, node.Diverting, true)
 	}
-	if x.isAbandoned() { // it may have lain in the kernel for seconds
-		return problem.Overloaded.Because(admit.DoorFull)
-	}
 	if s.door.Enters(claim) {
+		if x.isAbandoned() { // it may have lain in the kernel for seconds
+			return problem.Overloaded.Because(admit.DoorFull)
+		}
 		return handle(x)
 	}
 	x.turn = turn{claim: claim, handle: handle, since: time.Now()}
+	if x.turn.verdict = s.door.TurnsAway(claim); x.turn.verdict.Refused {
+		return x.takeTurn()
+	}
 	if x.crewed {
 		return nil
 	}

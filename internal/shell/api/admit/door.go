@@ -17,6 +17,10 @@ import (
 //
 // Invariant: the alarm is set, or a poll is ending, whenever the doorway wants one.
 type Door struct {
+	// AwaitJobs, if set, returns once the server has come to all that it has queued. A verdict only queues a job.
+	// If polls did not wait for those, they would pile up where the door cannot see them, with all answers behind them.
+	AwaitJobs func()
+
 	mu      sync.Mutex
 	doorway Doorway[*ticket]
 	armed   bool
@@ -56,6 +60,14 @@ func (d *Door) Enters(claim admission.Claim) bool {
 	defer d.mu.Unlock()
 	defer d.arm()
 	return d.enters(claim, d.now())
+}
+
+// TurnsAway refuses a request that has not entered, if its wait would be in vain. That saves all that a wait costs.
+func (d *Door) TurnsAway(claim admission.Claim) Verdict {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	defer d.arm()
+	return d.doorway.TurnsAway(claim, d.now())
 }
 
 // Crowded reports whether a poll has lately left anybody waiting.
@@ -149,6 +161,9 @@ func (d *Door) arm() {
 }
 
 func (d *Door) rang() {
+	if d.AwaitJobs != nil {
+		d.AwaitJobs()
+	}
 	d.mu.Lock()
 	d.awaiting = true
 	if d.pressed {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
@@ -17,8 +18,6 @@ const (
 	deepestCut, fastestGrowth = 0.5, 1.25
 	// refusalsPerPoll keeps polls short when clients come faster than they can even be refused.
 	refusalsPerPoll = 320
-	// For every refusalsPerStart that are read and refused, one starts. Work then keeps about two thirds of the time.
-	refusalsPerStart = 5
 	// DoorPatience is the longest that one waits at the door. It leaves time for an answer before its client sends a copy.
 	DoorPatience = admission.Patience / 2
 	// pollMemory is about how many polls their length is averaged over.
@@ -41,11 +40,14 @@ var doorRules = [entrances]struct {
 	longestPoll time.Duration
 	// inRush is how long it may wait in a rush.
 	inRush time.Duration
+	// For every refusalsPerStart that are read and refused, one starts. Work then keeps about half of the time.
+	// With more, a crowd of three times the capacity could not be refused as fast as it comes, and would send copies.
+	refusalsPerStart int
 }{
-	object.High:   {PerPoll, time.Hour, DoorPatience},
-	object.Normal: {2 * PerPoll, 50 * time.Millisecond, admission.Target},
-	object.Low:    {5 * PerPoll, 30 * time.Millisecond, admission.Target},
-	Unverified:    {2 * PerPoll, 30 * time.Millisecond, admission.Target},
+	object.High:   {PerPoll, time.Hour, DoorPatience, 5},
+	object.Normal: {2 * PerPoll, 50 * time.Millisecond, admission.Target, 5},
+	object.Low:    {5 * PerPoll, 30 * time.Millisecond, admission.Target, 5},
+	Unverified:    {2 * PerPoll, 30 * time.Millisecond, admission.Target, 8},
 }
 
 // Verdict is what becomes of a request at the door.
@@ -72,6 +74,7 @@ type Verdict struct {
 type Doorway[T any] struct {
 	entrances [entrances]entrance[T]
 	poll      time.Duration // how long one has lately taken
+	lastPolls [2]time.Duration
 	turns     admission.Turns
 	freeReads int                   // that writes have earned, and that count against no quota
 	waits     int                   // that have begun since the last poll
@@ -90,6 +93,11 @@ type entrance[T any] struct {
 func (e *entrance[T]) quota() float64 { return PerPoll + e.added }
 
 func (e *entrance[T]) hasRoom() bool { return float64(e.started) < e.quota() }
+
+// gap is the time in which its line moves up by one, given the length of a poll.
+func (e *entrance[T]) gap(poll time.Duration) time.Duration {
+	return time.Duration(float64(poll) / e.quota())
+}
 
 // adapt moves the quota toward polls of the longest length. Only a backlog shows whether there is time for more than PerPoll.
 func (e *entrance[T]) adapt(took, longest time.Duration, least, most float64) {
@@ -138,15 +146,38 @@ func (d *Doorway[T]) count(claim admission.Claim, now time.Duration) {
 // Wait takes a request that found no room. It is told its verdict once, now or by a later call.
 // It keeps half of its timeout for the work.
 func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Duration, tell func(T, Verdict)) {
-	e, rules := &d.entrances[claim.Priority], doorRules[claim.Priority]
 	d.waits++
 	w := admission.Waiter[T]{Claim: claim, Since: now, Deadline: now + timeout/2, Request: request}
-	if gap := time.Duration(float64(d.poll) / e.quota()); e.line.TurnsAway(claim, rules.inRush, gap, now) {
+	if d.isHopeless(claim, now) {
 		d.untold = append(d.untold, w)
 		d.refuse(now, tell)
 	} else {
-		e.line.Add(w)
+		d.entrances[claim.Priority].line.Add(w)
 	}
+}
+
+// TurnsAway refuses a request that found no room, if it would wait in vain and can be told so in this poll.
+func (d *Doorway[T]) TurnsAway(claim admission.Claim, now time.Duration) Verdict {
+	if d.refusals >= refusalsPerPoll || !d.isHopeless(claim, now) {
+		return Verdict{}
+	}
+	d.waits++
+	d.refusals++
+	return d.refusal(claim, now)
+}
+
+// isHopeless does not wait for a surge to prove a rush. Every request that waits makes its client open another
+// connection, and a second of those costs more than refusing all.
+//
+// Until then it goes by the more hopeful of two paces. Polls alone would condemn a stall's backlog, and the recent rate alone a burst at an idle proxy.
+func (d *Doorway[T]) isHopeless(claim admission.Claim, now time.Duration) bool {
+	e := &d.entrances[claim.Priority]
+	return e.line.TurnsAway(claim, doorRules[claim.Priority].inRush, e.gap(d.poll), now) ||
+		e.line.Overflows(claim, DoorPatience, min(e.gap(min(d.lastPolls[0], d.lastPolls[1])), d.turns.Gap()), now)
+}
+
+func (d *Doorway[T]) refusal(claim admission.Claim, now time.Duration) Verdict {
+	return Verdict{Refused: true, RetryAfter: d.turns.GiveSparingly(&d.entrances[claim.Priority].lastTurn, claim.Priority, claim.Caller, now)}
 }
 
 // WantsPoll reports whether half of some quota is used. It is whenever anybody waits.
@@ -172,15 +203,17 @@ func (d *Doorway[T]) KeepsWaiting() bool {
 // Polled renews the quotas, given for how long this poll has kept anybody waiting.
 func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 	d.poll += (took - d.poll) / pollMemory
-	owed := (d.waits + d.refusals) / (2 * refusalsPerStart) // a refused request counts as both
+	d.lastPolls = [2]time.Duration{took, d.lastPolls[0]}
+	crowd := (d.waits + d.refusals) / 2 // a refused request counts as both
 	d.waits = 0
 	for i, rules := range doorRules {
 		e, longest := &d.entrances[i], rules.longestPoll
 		if object.Priority(i) == object.Normal && !d.inRush(now) {
 			longest = doorRules[object.Low].longestPoll
 		}
+		owed := crowd / rules.refusalsPerStart
 		e.adapt(took, longest, float64(max(owed, fewestPerPoll)), rules.most)
-		owed -= e.started
+		crowd -= e.started * rules.refusalsPerStart
 		e.started = 0
 		for e.line.Len() > 0 && e.hasRoom() {
 			next := e.line.Next()
@@ -194,7 +227,22 @@ func (d *Doorway[T]) Polled(took, now time.Duration, tell func(T, Verdict)) {
 		d.untold = append(d.untold, e.line.Expire(patience, false, now)...)
 	}
 	d.refusals = 0
+	d.reprieve(now, tell)
 	d.refuse(now, tell)
+}
+
+// reprieve starts those whose refusals are still held back, if their lines have run dry.
+// A crowd is read in bursts, and polls between those would otherwise only refuse.
+func (d *Doorway[T]) reprieve(now time.Duration, tell func(T, Verdict)) {
+	from := max(len(d.untold)-refusalsPerPoll, 0)
+	left := slices.DeleteFunc(d.untold[from:], func(w admission.Waiter[T]) bool {
+		starts := now < min(w.Since+DoorPatience, w.Deadline) && d.Enters(w.Claim, now)
+		if starts {
+			tell(w.Request, Verdict{})
+		}
+		return starts
+	})
+	d.untold = d.untold[:from+len(left)]
 }
 
 // refuse tells the newest first. Their clients will then send no copy, and those of the oldest have sent one already.
@@ -210,7 +258,7 @@ func (d *Doorway[T]) refuse(now time.Duration, tell func(T, Verdict)) {
 		default:
 			return
 		}
-		tell(w.Request, Verdict{Refused: true, RetryAfter: d.turns.GiveSparingly(&d.entrances[w.Priority].lastTurn, w.Priority, w.Caller, now)})
+		tell(w.Request, d.refusal(w.Claim, now))
 		*w = admission.Waiter[T]{}
 	}
 }

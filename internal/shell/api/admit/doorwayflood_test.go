@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/knownbug"
 )
@@ -94,7 +95,62 @@ func TestTheStartsThatACrowdEarnsGoToTheHighestPriorityThatWaits(t *testing.T) {
 		v.arrive(Unverified, refusalsPerPoll/2)
 		v.poll(60 * time.Millisecond)
 	}
-	if known, unknown := v.doorway.entrances[object.Normal].quota(), v.doorway.entrances[Unverified].quota(); known < PerPoll || unknown != fewestPerPoll {
+	const earned = (2*refusalsPerPoll - fewestPerPoll) / 11 // all that the crowd earns, of which those who start count half
+	if known, unknown := v.doorway.entrances[object.Normal].quota(), v.doorway.entrances[Unverified].quota(); known < earned || unknown != fewestPerPoll {
 		t.Errorf("verified writes have a quota of %v, and unverified requests one of %v", known, unknown)
+	}
+}
+
+func TestASurgeIsRefusedBeforeItHasProvedToBeARush(t *testing.T) {
+	const poll, perPoll = 50 * time.Millisecond, 150
+	v := &visitors{t: t, now: time.Hour}
+	for end := v.now + DoorPatience - poll; v.now < end; v.poll(poll) {
+		if v.arrive(Unverified, perPoll); len(v.refused) > 0 {
+			return
+		}
+	}
+	t.Errorf("%d wait, most of them in vain", v.doorway.entrances[Unverified].line.Len())
+}
+
+func TestABurstThatShortPollsWillServeIsNotRefused(t *testing.T) {
+	v := &visitors{t: t, now: time.Hour}
+	v.poll(time.Second) // one stall is no pace
+	for range 3 {
+		if v.arrive(object.Normal, 1000); len(v.refused) > 0 {
+			t.Fatalf("%d were refused", len(v.refused))
+		}
+		v.poll(5 * time.Millisecond)
+	}
+}
+
+func TestRefusalsWithoutAWaitKeepToThePollsBound(t *testing.T) {
+	v := &visitors{t: t, now: time.Hour, rush: true}
+	v.quota(object.Low, pollMemory, DoorPatience)
+	v.arrive(object.Low, PerPoll)
+	refused := len(v.refused)
+	for range 2 * refusalsPerPoll {
+		if v.doorway.TurnsAway(admission.Claim{Priority: object.Low}, v.now).Refused {
+			refused++
+		}
+	}
+	if refused != refusalsPerPoll {
+		t.Errorf("a poll has %d refusals", refused)
+	}
+}
+
+func TestAtFourTimesItsCapacityADoorRefusesAsFastAsTheCrowdComes(t *testing.T) {
+	v := &visitors{t: t, now: time.Hour}
+	if v.surge(Unverified, 4); len(v.doorway.untold) > 0 {
+		t.Errorf("%d refusals are held back", len(v.doorway.untold))
+	}
+}
+
+func TestAPollWithRoomStartsThoseWhoseRefusalsAreHeldBack(t *testing.T) {
+	v := &visitors{t: t, now: time.Hour, rush: true}
+	v.quota(object.Low, pollMemory, DoorPatience)
+	v.arrive(object.Low, 3*refusalsPerPoll)
+	inLine := v.doorway.entrances[object.Low].line.Len()
+	if v.poll(time.Millisecond); len(v.started) < PerPoll || inLine >= PerPoll {
+		t.Errorf("%d were in line, and %d start", inLine, len(v.started))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/halden-market/fletch/internal/shell/source"
 )
@@ -12,12 +13,19 @@ import (
 // acceptsPerTurn take about half a burst.
 const acceptsPerTurn = 8
 
+// mostMadeUp bounds the connections with which a listener makes up for a late turn.
+const mostMadeUp = 512
+
 // PacedListener pays for each connection before it is taken, since a client may hang up without a byte.
 // Those who come faster than that wait in the kernel. One goroutine may call Accept.
+//
+// On a full proxy a turn comes once in a poll, long after it was due. A crowd would then wait in the kernel
+// for seconds, untold, and an operator behind it. So the listener makes up for a quarter of each wait, and pays afterwards.
 type PacedListener struct {
 	net.Listener
 	throttle *Throttle
 	paidFor  int
+	toMakeUp int
 	closed   chan struct{}
 	close    func()
 }
@@ -28,11 +36,18 @@ func Pace(l net.Listener, t *Throttle) *PacedListener {
 }
 
 func (l *PacedListener) Accept() (net.Conn, error) {
+	if l.toMakeUp > 0 {
+		l.toMakeUp--
+		defer l.throttle.charge(connectionCost)
+		return l.Listener.Accept()
+	}
 	if l.paidFor == 0 {
+		began := time.Now()
 		if err := l.throttle.Wait(acceptor, acceptsPerTurn*connectionCost, l.closed); err != nil {
 			return nil, err
 		}
 		l.paidFor = acceptsPerTurn
+		l.toMakeUp = min(int(time.Since(began)/4/connectionCost), mostMadeUp) - acceptsPerTurn
 	}
 	l.paidFor--
 	return l.Listener.Accept()
