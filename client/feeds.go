@@ -52,7 +52,8 @@ type FeedRead struct {
 	// MaxBytes is about the most bytes of keys and values in a page. Unless it is set, that is 4 MiB, or what the consumer reads in a second if that is more.
 	MaxBytes       int  `json:"max_bytes,omitempty"`
 	PreviousValues bool `json:"previous_values,omitempty"`
-	// FromLeaders lets only each shelf's holder say that there is no more. A nearer replica may be a moment behind.
+	// FromLeaders lets only each shelf's holder say that there is no more, so that CaughtUp covers all that
+	// was acknowledged before the request. A nearer replica may be a moment behind.
 	FromLeaders bool `json:"from_leaders,omitempty"`
 }
 

@@ -142,6 +142,7 @@ func (k *Consumer) endCut(id string) {
 
 func (k *Consumer) read(p *process, answered func(func())) {
 	c, began, a := k.cluster, k.cluster.now, p.atlas
+	committed := len(c.checker.fed.writes)
 	reader := changefeed.Reader{
 		Atlas: a, Self: p.life.id, Feed: a.Feed(k.feed.ID), Bytes: k.PageBytes, FromLeaders: k.rng.chance(0.3),
 		Silent: func(id object.ProxyID) bool { return c.now < p.feeds.silent[id] },
@@ -159,7 +160,13 @@ func (k *Consumer) read(p *process, answered func(func())) {
 			if k.rng.chance(0.1) { // the answer is lost
 				return
 			}
-			if k.take(a, page) && reader.FromLeaders && !page.More && len(page.Unreached) == 0 && a.Version == c.atlas.Version {
+			if !k.take(a, page) || !reader.FromLeaders || page.More || len(page.Unreached) > 0 {
+				return
+			}
+			if err := k.lacksBefore(committed); err != nil {
+				violate("a page from leaders has no more, but %v", err)
+			}
+			if a.Version == c.atlas.Version {
 				k.caughtUp = began
 			}
 		})
@@ -250,6 +257,18 @@ func (k *Consumer) differs(truth map[object.Key]object.Value) error {
 	return nil
 }
 
+// lacksBefore checks that the consumer has had what it is owed of the checker's first writes, which it is then owed no longer.
+func (k *Consumer) lacksBefore(end int) error {
+	for ; k.owed < end; k.owed++ {
+		w := k.cluster.checker.fed.writes[k.owed]
+		excused := !k.Snapshot && slices.ContainsFunc(k.Gaps, func(g changefeed.Gap) bool { return g.Shelf == w.shelf })
+		if strings.HasPrefix(string(w.key), k.feed.Prefix) && (w.merged || !k.got[w.written] && !excused) {
+			return fmt.Errorf("a consumer of %s lacks version %d of %s, from shelf %d, or one just before", k.feed.Name, w.version, w.key, w.shelf)
+		}
+	}
+	return nil
+}
+
 // Finish waits until the consumer has caught up with a cluster in which nothing is written any more. It must then have had every
 // write since it began, but for those of shelves that had gaps. If it reads from snapshots, its copy must be the cluster.
 func (k *Consumer) Finish() error {
@@ -257,19 +276,13 @@ func (k *Consumer) Finish() error {
 	k.Paused, k.PageBytes = false, 1<<20
 	for writes := -1; writes != len(c.checker.fed.writes); { // a follow-up may still run
 		writes = len(c.checker.fed.writes)
-		quiet := c.now + time.Second // a leader may hear of a commit after its courier
+		quiet := c.now + time.Second
 		if !c.Until(settleLimit+2*atlas.CutLease, func() bool { return k.caughtUp > quiet }) {
 			return fmt.Errorf("a consumer of %s does not catch up, from %s", k.feed.Name, brief(k.cursor))
 		}
 	}
-	for _, w := range c.checker.fed.writes[k.owed:] {
-		excused := !k.Snapshot && slices.ContainsFunc(k.Gaps, func(g changefeed.Gap) bool { return g.Shelf == w.shelf })
-		if strings.HasPrefix(string(w.key), k.feed.Prefix) && (w.merged || !k.got[w.written] && !excused) {
-			return fmt.Errorf("a consumer of %s lacks version %d of %s, from shelf %d, or one just before", k.feed.Name, w.version, w.key, w.shelf)
-		}
-	}
-	if !k.Snapshot {
-		return nil
+	if err := k.lacksBefore(len(c.checker.fed.writes)); err != nil || !k.Snapshot {
+		return err
 	}
 	truth := map[object.Key]object.Value{}
 	for key, o := range c.checker.current {

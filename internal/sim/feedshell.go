@@ -6,11 +6,13 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -187,11 +189,33 @@ func (p *process) askKeeper(ask changefeed.Ask, done func(*changefeed.Answer)) {
 		if other == nil || other.life != to || other.paused || !reachable(other.atlas, p.life.id) {
 			return
 		}
-		answer := other.feeds.keeper.Answer(other.atlas, p.life.id, ask.Question, other.feedTime())
-		if to == p.life || c.passes(to.machine, p.machine, &wire.WhoLeads{}) {
-			p.after(c.delay(to.machine, p.machine), func() { end(answer) })
-		}
+		other.answerKeeper(p.life.id, ask.Question, func(answer *changefeed.Answer) {
+			if to == p.life || c.passes(to.machine, p.machine, &wire.WhoLeads{}) {
+				p.after(c.delay(to.machine, p.machine), func() { end(answer) })
+			}
+		})
 	})
+}
+
+// answerKeeper calls back once the core has given the proofs that a question needs, or has had its time for them.
+func (p *process) answerKeeper(from object.ProxyID, q *changefeed.Question, done func(*changefeed.Answer)) {
+	shelves, proofs := p.feeds.keeper.ToProve(q), changefeed.Proofs{}
+	answer := sync.OnceFunc(func() { done(proofs.Limit(q, p.feeds.keeper.Answer(p.atlas, from, q, p.feedTime()))) })
+	if len(shelves) == 0 {
+		answer()
+		return
+	}
+	p.after(changefeed.ProofPatience, answer)
+	for _, id := range shelves {
+		p.accept(input{call: func(core *node.Node) {
+			core.ProveFeedEnd(id, func(proof atlas.Version) {
+				proofs[id] = proof
+				if len(proofs) == len(shelves) {
+					p.after(0, answer)
+				}
+			})
+		}})
+	}
 }
 
 // StallFeeds stops the machine from maintaining its feeds' files, or lets it again. Its log is not affected.

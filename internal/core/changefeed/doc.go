@@ -27,6 +27,7 @@
 // A Cursor has a number for each shelf. Since any keeper can serve from there, a failover or the loss of a region
 // does not disturb it. Any proxy makes a page, by asking the nearest keeper of each stream, and the others
 // if that one cannot help (read.go). It calls records lost only if every keeper that may have them denies it.
+// It can show that a consumer has all that was confirmed before it asked (ends.go).
 // A start at some time has a gap unless a keeper can show that nothing since is missing (horizon.go).
 // A shelf's records come in order. Those of different shelves do not, so a consumer orders a key's changes by version.
 //

@@ -115,7 +115,7 @@ type Kind uint8
 
 // The kinds of question.
 const (
-	Records   Kind = iota // from each want's position
+	Records   Kind = iota // from each want's position. If Since is Now, a leader must prove its end (ends.go)
 	Positions             // of the first records that are dated Since or later
 	Surveys               // of the parts of Cut
 	Objects               // of the parts of Cut, as records of one change each

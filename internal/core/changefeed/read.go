@@ -53,7 +53,7 @@ type Reader struct {
 	Feed  *atlas.Feed
 	// Bytes is the size at which a page is full.
 	Bytes int
-	// FromLeaders takes only a leader's word for it that a shelf has no more.
+	// FromLeaders takes only a leader's proof for it that a shelf has no more.
 	FromLeaders bool
 	// Silent reports whether a proxy has lately failed to answer. It is then not asked.
 	Silent func(object.ProxyID) bool
@@ -105,6 +105,9 @@ func (reader Reader) begin(from *Cursor) *Read {
 func (r *Read) progress(id object.ShelfID) *Progress { return &r.page.Cursor.Shelves[id-1] }
 
 func (r *Read) planRecords() {
+	if r.FromLeaders {
+		r.question.Since = Now
+	}
 	for i := range r.Atlas.Shelves {
 		s := &r.Atlas.Shelves[i]
 		switch p := r.progress(s.ID); {
@@ -282,7 +285,8 @@ func (r *Read) Page() *Page {
 	if r.question.Kind == Surveys && r.page.Spoiled == nil && r.Settled() {
 		r.page.Spoiled = r.endSurvey()
 	}
-	r.page.More = r.page.More || r.page.Snapshot || len(r.page.Gaps) > 0
+	mayLackShelves := r.outdated && r.question.needsProofs()
+	r.page.More = r.page.More || r.page.Snapshot || len(r.page.Gaps) > 0 || mayLackShelves
 	return &r.page
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 // The records of change feeds are not synced as they are made, since a restart makes them again from the log.
@@ -103,4 +104,31 @@ func (s *shelfReplica) drafted(feed atlas.Version) uint64 {
 		}
 	}
 	return 0
+}
+
+// ProveFeedEnd calls done once the store has the records of all that a shelf had confirmed before this call, with an atlas
+// that knows the shelves to which it has given objects. That is 0 if the shelf is not served here. If the term ends first, it never calls.
+func (n *Node) ProveFeedEnd(id object.ShelfID, done func(atlas.Version)) {
+	s := n.replicas.shelf(id)
+	if s == nil || !s.open() {
+		done(0)
+		return
+	}
+	leader := s.leader
+	leader.AwaitExposed(func() {
+		if !leader.ReadBarrier(func() { done(versionKnowingTakers(n.env.View.Atlas, leader.Committed)) }) {
+			done(0)
+		}
+	})
+}
+
+func versionKnowingTakers(a *atlas.Atlas, state *shelf.State) atlas.Version {
+	takers := slices.Clone(state.Partners)
+	for lane := range state.Lanes {
+		takers = append(takers, lane.Peer)
+	}
+	if slices.ContainsFunc(takers, func(id object.ShelfID) bool { return a.Shelf(id) == nil }) {
+		return 0
+	}
+	return a.Version
 }

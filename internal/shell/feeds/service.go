@@ -28,12 +28,14 @@ const QuestionPrefix = "feeds:"
 // giftRate is the bytes a second with which a proxy repairs all others.
 const giftRate = 16 << 20
 
-// Proxy is what the service needs of the rest. Its methods are those of admin.Backend.
+// Proxy is what the service needs of the rest. Most of its methods are those of admin.Backend.
 type Proxy interface {
 	Atlas() *atlas.Atlas
 	Part(cut atlas.Version, shelf object.ShelfID) *backup.Part
 	Command(c atlas.Command, timeout time.Duration) node.CommandResult
 	NewestAtlas(timeout time.Duration) node.CommandResult
+	// ProveFeedEnd is that of node.Node, and gives 0 at the timeout.
+	ProveFeedEnd(shelf object.ShelfID, timeout time.Duration) atlas.Version
 }
 
 // Erasures is erasure.Service.
@@ -156,7 +158,7 @@ var gifts = rate.NewLimiter(giftRate/changefeed.GiftBytes, 1)
 
 func (s *Service) ask(ctx context.Context, ask changefeed.Ask, patience time.Duration) (*changefeed.Answer, error) {
 	if ask.To == s.Self {
-		return s.keeper.Answer(s.Proxy.Atlas(), s.Self, ask.Question, s.Now()), nil
+		return s.answer(s.Self, ask.Question), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -175,7 +177,23 @@ func (s *Service) Answer(from object.ProxyID, encoded []byte) []byte {
 	for i := range q.Gifts {
 		q.Gifts[i].Records = s.Erasures.Mask(q.Gifts[i].Records)
 	}
-	return encode(nil, s.keeper.Answer(s.Proxy.Atlas(), from, &q, s.Now()))
+	return encode(nil, s.answer(from, &q))
+}
+
+func (s *Service) answer(from object.ProxyID, q *changefeed.Question) *changefeed.Answer {
+	var mu sync.Mutex
+	var proving sync.WaitGroup
+	proofs := changefeed.Proofs{}
+	for _, id := range s.keeper.ToProve(q) {
+		proving.Go(func() {
+			proof := s.Proxy.ProveFeedEnd(id, changefeed.ProofPatience)
+			mu.Lock()
+			defer mu.Unlock()
+			proofs[id] = proof
+		})
+	}
+	proving.Wait()
+	return proofs.Limit(q, s.keeper.Answer(s.Proxy.Atlas(), from, q, s.Now()))
 }
 
 func encode(b []byte, m msgp.Marshaler) []byte {

@@ -13,6 +13,7 @@ import (
 
 const (
 	// commitNews is longer than a leader takes to hear of a commit that its courier has already acknowledged.
+	// A proxy of 4fe11fcb does not wait for that by itself.
 	commitNews = 500 * time.Millisecond
 	// unreachedPatience outlasts a failover, and the time until a dead proxy counts as absent.
 	unreachedPatience = 20 * time.Second

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// requireNoFalseEnd has a proxy make one page from leaders by some atlas. That must have all the feed's records, or admit that it may not.
+func (s *feedStory) requireNoFalseEnd(at string, a *atlas.Atlas, records int) {
+	s.t.Helper()
+	p := s.Machine(at).process
+	reader := changefeed.Reader{
+		Atlas: a, Self: p.life.id, Feed: &s.feed, Bytes: 1 << 20, FromLeaders: true, Silent: func(object.ProxyID) bool { return false },
+	}
+	page := await(s.Cluster, func(done func(*changefeed.Page)) {
+		p.makePage(reader.Read(changefeed.NewCursor(&s.feed, changefeed.Filter{})), done)
+	})
+	_ = changefeed.Each(slices.Concat(page.Records...), func(*changefeed.Record, []byte) bool { records--; return true })
+	s.require(records == 0 || page.More || len(page.Unreached) > 0, "the page has no more, and lacks %d confirmed changes", records)
+}
+
+// newRestingStory is a feedStory whose key stays with its holder.
+func newRestingStory(t *testing.T) (_ *feedStory, holder *Machine) {
+	t.Parallel()
+	c, err := Start(Options{Seed: 1, Regions: 5, Proxies: 3, Settings: atlas.DefaultSettings()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	holder = c.Machine("osaka-1")
+	s := addFeed(&lostShelf{Cluster: c, t: t, shelf: c.atlas.Proxy(holder.ID()).Shelf}, time.Hour, roomyFeed)
+	s.write(holder.Name, 1)
+	s.Advance(5 * time.Second)
+	return s, holder
+}
+
+func TestAPageFromLeadersHasWhatACourierHasConfirmed(t *testing.T) {
+	s, holder := newRestingStory(t)
+	s.Watch(func(from, to *Machine, m wire.Message) bool {
+		_, replicates := m.(*replica.Message)
+		return !replicates || to != holder || from.Region == to.Region
+	})
+	s.write("frankfurt-2", 1)
+	has, _ := holder.process.records(&s.feed, s.shelf)
+	s.require(has == 1, "the holder has heard of the commit")
+	s.requireNoFalseEnd(holder.Name, holder.process.atlas, 2)
+}
+
+func TestADeposedLeaderEndsNoPage(t *testing.T) {
+	s, holder := newRestingStory(t)
+	thaw := holder.FreezeAllClocks()
+	s.Watch(func(_, to *Machine, m wire.Message) bool { return to != holder || Kind(m) == "wire.WhoLeads" })
+	s.Advance(2 * time.Second)
+	s.write("seoul-1", 1)
+	thaw()
+	s.requireNoFalseEnd(holder.Name, s.atlas, 2)
+}
+
+func TestAnAtlasThatLacksAShelfEndsNoPage(t *testing.T) {
+	s := newFeedStory(t, time.Hour, roomyFeed)
+	old, added := s.atlas, s.Add("seoul")
+	s.settle()
+	s.write(added.Name, 1)
+	s.requireNoFalseEnd("osaka-1", old, 1)
+}
