@@ -1,6 +1,6 @@
 # Bug 1231: a dead proxy that leaves holds up consumers at their gaps
 
-State: open
+State: fixed
 
 Found by: a test of the feeds' fixes from outside
 
@@ -9,7 +9,9 @@ Without that it waits until the proxy has been silent for `--retire-after`.
 
 **Cause.** Since [bug 1022](bug-1022-replacing-proxies-lost-changes.md), every proxy that leaves is a source of every stream, and a gap takes the word of all sources that are not absent. The atlas cannot say that one is both leaving and absent.
 
-**Fix.** None yet, for lack of time. Passing over silent leavers would give a false gap where they have the only copies.
-A keeper should say that it has dropped those records for the feed's limits, which needs a new field in `Batch`.
+**Fix.** From cluster version 3, a keeper says how far the feed's limits have ended a stream, and a gap up to there waits for no leaver.
+Simply passing over silent leavers would give a false gap where they have the only copies.
 
-**Test.** `TestADeadProxyThatLeavesHoldsUpNoConsumer`, which is expected to fail.
+**Test.** `TestADeadProxyThatLeavesHoldsUpNoConsumer`. `TestProxiesLeaveOnlyOnceTheirRecordsAreCopied` guards against the false gap.
+
+**Cost.** A field in format 3.

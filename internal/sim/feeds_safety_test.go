@@ -288,9 +288,6 @@ func TestACursorBeyondARewoundShelfHasAGapAtOnce(t *testing.T) {
 }
 
 func TestADeadProxyThatLeavesHoldsUpNoConsumer(t *testing.T) {
-	if knownbug.Fails(t, 1231, "the consumer waits at its gap") {
-		return
-	}
 	s := newFeedStory(t, time.Minute, roomyFeed)
 	k := s.sleeper(ConsumerOptions{})
 	s.write("osaka-1", 3)

@@ -66,6 +66,7 @@ func (s *Store) noteReply(offer *Offer, at round, keeper object.ProxyID, reply R
 	if st == nil || st.void || at < st.copies[keeper].at {
 		return
 	}
+	st.owed = st.owed.without(Span{0, reply.Ended})
 	v := vouch{at: at, stuck: reply.Stuck}
 	if reply.Complete {
 		v.has, v.since = offer.Spans, at

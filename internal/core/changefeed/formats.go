@@ -191,6 +191,8 @@ type Batch struct {
 	To      Position
 	Records []byte `msg:",zerocopy"`
 	Survey  *Survey
+	// Ended goes with Skipped. The feed's limits have ended the records before that number.
+	Ended uint64 `since:"3"`
 }
 
 // Survey describes a shelf at its marker.
@@ -217,4 +219,6 @@ type Reply struct {
 	Complete bool
 	// Stuck says that its disk can take no more of the stream, and that too few others have it.
 	Stuck bool `since:"3"`
+	// Ended is as in a Batch.
+	Ended uint64 `since:"3"`
 }

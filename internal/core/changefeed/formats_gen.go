@@ -107,106 +107,6 @@ func (z *Answer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint8(o, uint8(z.Status))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.To.Next)
-	o = msgp.AppendUint32(o, z.To.Sum)
-	o = msgp.AppendBytes(o, z.Records)
-	if z.Survey == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Survey.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Survey")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Status")
-			return
-		}
-		z.Status = Status(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	z.To.Next, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To", "Next")
-		return
-	}
-	z.To.Sum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To", "Sum")
-		return
-	}
-	z.Records, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Records")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Survey = nil
-	} else {
-		if z.Survey == nil {
-			z.Survey = new(Survey)
-		}
-		bts, err = z.Survey.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Survey")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Batch) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Records)
-	if z.Survey == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Survey.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -1627,6 +1527,106 @@ func (z *Want) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *firstBatch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.To.Next)
+	o = msgp.AppendUint32(o, z.To.Sum)
+	o = msgp.AppendBytes(o, z.Records)
+	if z.Survey == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Survey.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Survey")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Status")
+			return
+		}
+		z.Status = Status(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.To.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To", "Next")
+		return
+	}
+	z.To.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To", "Sum")
+		return
+	}
+	z.Records, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Records")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Survey = nil
+	} else {
+		if z.Survey == nil {
+			z.Survey = new(Survey)
+		}
+		bts, err = z.Survey.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Survey")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstBatch) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Records)
+	if z.Survey == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Survey.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *firstOffer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1789,6 +1789,113 @@ func (z *firstReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *since3Batch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.To.Next)
+	o = msgp.AppendUint32(o, z.To.Sum)
+	o = msgp.AppendBytes(o, z.Records)
+	if z.Survey == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Survey.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Survey")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Ended)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since3Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Status")
+			return
+		}
+		z.Status = Status(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.To.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To", "Next")
+		return
+	}
+	z.To.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To", "Sum")
+		return
+	}
+	z.Records, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Records")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Survey = nil
+	} else {
+		if z.Survey == nil {
+			z.Survey = new(Survey)
+		}
+		bts, err = z.Survey.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Survey")
+			return
+		}
+	}
+	z.Ended, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ended")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since3Batch) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Records)
+	if z.Survey == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Survey.Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *since3Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1941,14 +2048,15 @@ func (z *since3Offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *since3Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Wanted.First)
 	o = msgp.AppendUint64(o, z.Wanted.End)
 	o = msgp.AppendBool(o, z.Complete)
 	o = msgp.AppendBool(o, z.Stuck)
+	o = msgp.AppendUint64(o, z.Ended)
 	return
 }
 
@@ -1960,8 +2068,8 @@ func (z *since3Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1994,15 +2102,47 @@ func (z *since3Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stuck")
 		return
 	}
+	z.Ended, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ended")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *since3Reply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
+
+// The shapes of Batch.
+type (
+	firstBatch  Batch
+	since3Batch Batch
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Batch) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Ended == (Batch{}).Ended {
+		return (*firstBatch)(z).MarshalMsg(b)
+	}
+	return (*since3Batch)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Batch) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 4 {
+		z.Ended = (Batch{}).Ended
+		return (*firstBatch)(z).UnmarshalMsg(b)
+	}
+	return (*since3Batch)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Batch) Msgsize() int { return (*since3Batch)(z).Msgsize() }
 
 // The shapes of Offer.
 type (
@@ -2039,7 +2179,7 @@ type (
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *Reply) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Stuck == (Reply{}).Stuck {
+	if z.Stuck == (Reply{}).Stuck && z.Ended == (Reply{}).Ended {
 		return (*firstReply)(z).MarshalMsg(b)
 	}
 	return (*since3Reply)(z).MarshalMsg(b)
@@ -2050,6 +2190,7 @@ func (z *Reply) UnmarshalMsg(b []byte) ([]byte, error) {
 	fields, _, err := msgp.ReadArrayHeaderBytes(b)
 	if err == nil && fields == 2 {
 		z.Stuck = (Reply{}).Stuck
+		z.Ended = (Reply{}).Ended
 		return (*firstReply)(z).UnmarshalMsg(b)
 	}
 	return (*since3Reply)(z).UnmarshalMsg(b)

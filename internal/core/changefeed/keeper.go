@@ -66,6 +66,8 @@ func (k *Keeper) serve(a *atlas.Atlas, q *Question, w *Want, now object.Millis) 
 		b := k.store.read(id, w, &q.Filter)
 		if b.Status < More && k.supplied(id, now) {
 			b.Status = Unsure
+		} else if b.Status == Skipped {
+			b.Ended = k.store.endedToTell(a, id, now)
 		}
 		return b
 	}

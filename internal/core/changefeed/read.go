@@ -291,15 +291,18 @@ func (r *Read) Page() *Page {
 }
 
 // skip leaves a gap if every source of a stream has denied that it has the next record, and reports whether it did.
+// A leaver that is silent may have the only copies, so until it answers the gap covers only what the feed's limits have ended.
 func (r *Read) skip(t *task) bool {
 	s := r.Atlas.Shelf(t.Shelf)
 	mayServe := func(b Batch) bool { return b.Status == Unsure || b.Status >= More }
-	if r.outdated || len(t.awaited) > 0 || slices.ContainsFunc(t.heard, mayServe) {
+	stays := func(id object.ProxyID) bool { return r.Atlas.Proxy(id).State != atlas.Leaving }
+	if r.outdated || slices.ContainsFunc(t.awaited, stays) || slices.ContainsFunc(t.heard, mayServe) {
 		return false
 	}
-	resume := s.Remains.Length(r.Feed.ID)
+	resume, ended := s.Remains.Length(r.Feed.ID), uint64(0)
 	for _, b := range t.heard {
-		if b.Status == Diverged && (b.To.Next == t.At.Next || r.beyondAll(t)) {
+		ended = max(ended, b.Ended)
+		if b.Status == Diverged && len(t.awaited) == 0 && (b.To.Next == t.At.Next || r.beyondAll(t)) {
 			t.At = Position{Next: b.To.Next}
 			r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Rewound})
 			return true
@@ -308,7 +311,10 @@ func (r *Read) skip(t *task) bool {
 			resume = b.To.Next
 		}
 	}
-	if resume == 0 {
+	if len(t.awaited) > 0 {
+		resume = min(resume, ended)
+	}
+	if resume <= t.At.Next {
 		return false
 	}
 	r.page.Gaps = append(r.page.Gaps, Gap{t.Shelf, Dropped, resume - t.At.Next})

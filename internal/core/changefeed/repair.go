@@ -87,6 +87,7 @@ func (s *Store) beginRound(a *atlas.Atlas, self object.ProxyID, now object.Milli
 		if s.mostHave(a, st, st.offeredOwed, max(s.round, 2)-2) {
 			st.owed = st.owed.without(st.offeredOwed...)
 		}
+		st.owed = st.owed.without(Span{0, s.ended(a, st, now)})
 		spare := !keeps && !replicates && len(st.owed) == 0 && (len(st.held) == 0 || s.allHaveLongHad(a, st))
 		if spare || a.IsLost(st.id.Shelf) && len(st.held)+len(st.owed) > 0 {
 			st.discard()
@@ -185,6 +186,7 @@ func (k *Keeper) consider(a *atlas.Atlas, from object.ProxyID, offer *Offer, now
 		return Reply{}
 	}
 	reply := k.store.reply(a, offer)
+	reply.Ended = k.store.endedToTell(a, id, now)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if last := k.supplies[id]; !last.takes(from, now) {

@@ -76,8 +76,8 @@ type stream struct {
 	lastRun   int // the bytes of the last that was written
 	// floor is the end of the last segment that was dropped for its feed's limits. Nothing before it is wanted back.
 	floor uint64
-	// owed are the records that the disk has failed to take. The log is kept until they have come by repair, or most
-	// keepers have vouched for them since. A restart makes them again. offeredOwed are those that were in the last offer.
+	// owed are the records that the disk has failed to take. The log is kept until they have come by repair, most keepers have
+	// vouched for them since, or the feed's limits have ended them. A restart makes them again. offeredOwed are those that were in the last offer.
 	owed, offeredOwed spans
 	// length is the most records that it is known to have had.
 	length                uint64

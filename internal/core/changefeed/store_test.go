@@ -14,7 +14,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // memory implements Files. Once it has made so many changes as it has power for, all others fail.
@@ -469,21 +468,26 @@ func TestARecordOfTheFutureGoesOnceItHasBeenKeptLongEnough(t *testing.T) {
 }
 
 func TestARecordThatItsFeedHasDroppedIsOwedNoLonger(t *testing.T) {
-	if knownbug.Fails(t, 1236, "still owed") {
-		return
-	}
 	debtor, veteran, newcomer := newBench(t), newBench(t), newBench(t)
+	veteran.atlas.Format.InUse = atlas.FeedDatesSince
 	debtor.stream(theStream).owed = spans{{0, 1}}
 	veteran.fill(0, 1)
-	for range 2 * time.Hour / OfferEvery {
-		offers, round := debtor.beginRound(debtor.atlas, 1, debtor.now)
-		for i := range offers {
-			debtor.noteReply(&offers[i], round, 2, veteran.reply(veteran.atlas, &offers[i]))
-			debtor.noteReply(&offers[i], round, 3, newcomer.reply(newcomer.atlas, &offers[i]))
+	pass := func(d time.Duration) (owed bool) {
+		for range d / OfferEvery {
+			offers, round := debtor.beginRound(debtor.atlas, 1, debtor.now)
+			for id, b := range map[object.ProxyID]*bench{2: veteran, 3: newcomer} {
+				for i := range offers {
+					debtor.noteReply(&offers[i], round, id, NewKeeper(id, b.Store, nil).consider(b.atlas, 1, &offers[i], b.now))
+				}
+			}
+			_, _, _ = debtor.maintain(0), veteran.maintain(0), newcomer.maintain(0)
 		}
-		_, _, _ = debtor.maintain(0), veteran.maintain(0), newcomer.maintain(0)
+		return !debtor.hasSynced(theStream.Shelf, 0)
 	}
-	if !debtor.hasSynced(theStream.Shelf, 0) {
+	if !pass(59 * time.Minute) {
+		t.Error("it is owed no longer, though only one keeper has it")
+	}
+	if pass(time.Hour) {
 		t.Error("it is still owed, an hour after it has expired")
 	}
 }

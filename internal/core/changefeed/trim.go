@@ -66,6 +66,24 @@ func (s *Store) expired(a *atlas.Atlas, now object.Millis) (old []*segment) {
 	return old
 }
 
+// ended is the number before which the feed's limits are known to have ended a stream's records. Its caller has the lock.
+func (s *Store) ended(a *atlas.Atlas, st *stream, now object.Millis) uint64 {
+	if feed := a.Feed(st.id.Feed); feed != nil && min(now, s.past)-st.horizon.At > keep(feed) {
+		return max(st.floor, min(st.horizon.End, st.start()))
+	}
+	return st.floor
+}
+
+// endedToTell is ended for other proxies, which need then wait for no copy of those records.
+func (s *Store) endedToTell(a *atlas.Atlas, id StreamID, now object.Millis) (end uint64) {
+	s.locked(func() {
+		if st := s.streams[id]; st != nil && a.Format.InUse >= atlas.FeedDatesSince {
+			end = s.ended(a, st, now)
+		}
+	})
+	return end
+}
+
 // outstays reports whether this run has had a segment for as long as its feed keeps any. Its caller has the lock.
 func (s *Store) outstays(seg *segment, feed *atlas.Feed) bool {
 	return feed != nil && s.round > seg.grewIn+1+round(feed.Keep/OfferEvery)
