@@ -275,7 +275,7 @@ func (r *Read) Page() *Page {
 			r.place(t)
 		case r.question.Kind == Objects && len(t.awaited) == 0:
 			r.page.Spoiled = fmt.Errorf("%w: no proxy has the part of shelf %d any more", ErrExpired, t.Shelf)
-		case r.question.Kind != Records || !r.skip(t):
+		case r.question.Kind != Records || !r.takeFromFollower(t) && !r.skip(t):
 			r.page.Unreached = append(r.page.Unreached, t.Shelf)
 		}
 	}
@@ -288,6 +288,16 @@ func (r *Read) Page() *Page {
 	mayLackShelves := r.outdated && r.question.needsProofs()
 	r.page.More = r.page.More || r.page.Snapshot || len(r.page.Gaps) > 0 || mayLackShelves
 	return &r.page
+}
+
+// takeFromFollower reports whether one has sent records that the leader has not. The next page asks the leader for the rest.
+func (r *Read) takeFromFollower(t *task) bool {
+	i := slices.IndexFunc(t.heard, func(b Batch) bool { return b.Status == AtEnd && b.To.Next > t.At.Next })
+	if i >= 0 {
+		r.take(t, &t.heard[i])
+		r.page.More = true
+	}
+	return i >= 0
 }
 
 // skip leaves a gap if every source of a stream has denied that it has the next record, and reports whether it did.

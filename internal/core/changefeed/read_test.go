@@ -9,12 +9,16 @@ import (
 
 // pageOf carries out a read among three keepers, of which the second leads.
 func pageOf(t *testing.T, lengths [3]uint64, begin func(Reader) *Read) *Page {
+	return pageOfSpans(t, [3]Span{{End: lengths[0]}, {End: lengths[1]}, {End: lengths[2]}}, begin)
+}
+
+func pageOfSpans(t *testing.T, held [3]Span, begin func(Reader) *Read) *Page {
 	var keepers []*Keeper
 	var a *atlas.Atlas
-	for i, length := range lengths {
+	for i, span := range held {
 		b := newBench(t)
-		b.fill(0, length)
-		b.setHeads([]Head{{Stream: theStream, Length: length, InTouch: true, Leads: i == 1}}, b.now)
+		b.fill(span.First, span.End)
+		b.setHeads([]Head{{Stream: theStream, Length: span.End, InTouch: true, Leads: i == 1}}, b.now)
 		a, keepers = b.atlas, append(keepers, NewKeeper(object.ProxyID(i+1), b.Store, nil))
 	}
 	a.Regions, a.Proxies = make([]atlas.Region, 1), []atlas.Proxy{{ID: 1, State: atlas.Up}, {ID: 2, State: atlas.Up}, {ID: 3, State: atlas.Up}}
@@ -43,5 +47,12 @@ func TestAFeedWithoutABirthReachesBackAsFarAsItsRecordsShow(t *testing.T) {
 		if page := pageOf(t, [3]uint64{5, 5, 5}, func(r Reader) *Read { return r.Seek(Filter{}, since) }); len(page.Gaps) != gaps {
 			t.Errorf("since %d the gaps are %v", since, page.Gaps)
 		}
+	}
+}
+
+func TestAPageFromLeadersHasWhatOnlyADistantFollowerKeeps(t *testing.T) {
+	page := pageOfSpans(t, [3]Span{{5, 8}, {5, 8}, {0, 8}}, func(r Reader) *Read { return r.Read(NewCursor(r.Feed, Filter{})) })
+	if at := page.Cursor.Shelves[0].At.Next; at != 8 || !page.More || len(page.Unreached)+len(page.Gaps) > 0 {
+		t.Errorf("the page ends at %d, More is %v, %v are unreached, and the gaps are %v", at, page.More, page.Unreached, page.Gaps)
 	}
 }
