@@ -13,7 +13,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func (s *feedStory) keepers() []*Machine {
@@ -302,19 +301,40 @@ func TestADeadProxyThatLeavesHoldsUpNoConsumer(t *testing.T) {
 	s.require(len(k.Gaps) > 0, "the consumer waits at its gap for %s", dead)
 }
 
-// The machines stay up, and so could tell how long their proxies have been stopped.
+// One machine stays up, and so can tell how long its proxy has been stopped.
 func TestAStopOfAllProxiesCountsTowardAFeedsKeep(t *testing.T) {
-	if knownbug.Fails(t, 1235, "still has the changes") {
-		return
+	for stop, keeps := range map[time.Duration]bool{10 * time.Minute: false, 20 * time.Second: true} {
+		t.Run(stop.String(), func(t *testing.T) {
+			s := newFeedStory(t, time.Minute, roomyFeed)
+			s.write("osaka-1", 3)
+			crashAll(s.machines)
+			s.Advance(stop)
+			for _, m := range s.machines {
+				if keeps {
+					m.SetWallError(time.Hour)
+				}
+				m.Restart()
+			}
+			stayedUp := s.where(func(m *Machine) bool { return !slices.Contains(s.atlas.Voters, m.ID()) })[0]
+			stayedUp.Core().CountStop(s.Wall())
+			s.Advance(20 * time.Second)
+			for _, m := range s.keepers() {
+				s.require(m.FeedBytes() > 0 == keeps, "%s has %d bytes of changes", m, m.FeedBytes())
+			}
+		})
 	}
-	s := newFeedStory(t, time.Minute, roomyFeed)
-	s.write("osaka-1", 3)
+}
+
+func TestAPowerCutProlongsNoLaterChange(t *testing.T) {
+	s := newFeedStory(t, 20*time.Second, roomyFeed)
 	crashAll(s.machines)
-	s.Advance(10 * time.Minute)
+	s.Advance(time.Hour)
 	for _, m := range s.machines {
 		m.Restart()
 	}
-	s.Advance(20 * time.Second)
+	s.settle()
+	s.write("osaka-1", 3)
+	s.Advance(30 * time.Second)
 	for _, m := range s.keepers() {
 		s.require(m.FeedBytes() == 0, "%s still has the changes", m)
 	}

@@ -50,14 +50,14 @@ func (s *Store) oldestFirst(picks func(*segment) bool) []*segment {
 }
 
 // expired lists the segments that are older than their feeds keep, by a time that has surely come.
-// One that is dated in the future is at least as old as those that follow it, and as the rounds that it has spent here.
+// One that is dated in the future is at least as old as those that follow it. Any is as old as the rounds that it has spent here.
 func (s *Store) expired(a *atlas.Atlas, now object.Millis) (old []*segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, st := range s.sorted() {
 		feed, earlier := a.Feed(st.id.Feed), len(old)
 		for _, seg := range slices.Backward(st.segments) {
-			if feed != nil && min(now, s.past)-seg.newest > keep(feed) || seg.newest > now && (len(old) > earlier || s.outstays(seg, feed)) {
+			if feed != nil && min(now, s.past)-seg.newest > keep(feed) || seg.newest > now && len(old) > earlier || s.outstays(seg, feed) {
 				old = append(old, seg)
 			}
 		}

@@ -132,3 +132,6 @@ func versionKnowingTakers(a *atlas.Atlas, state *shelf.State) atlas.Version {
 	}
 	return a.Version
 }
+
+// CountStop is that of env.Env. Without it, feeds keep their changes for longer after a stop of all proxies.
+func (n *Node) CountStop(past object.Millis) { n.env.CountStop(past) }

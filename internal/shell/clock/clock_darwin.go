@@ -85,3 +85,9 @@ func (*RunQueue) Close() {}
 
 // HoldUntil sleeps until a time on Mono. Here other goroutines run meanwhile.
 func HoldUntil(due time.Duration) { time.Sleep(due - Mono()) }
+
+// Boot names the span in which readings of Mono can be compared. It is empty if the system does not tell.
+func Boot() string {
+	id, _ := unix.Sysctl("kern.bootsessionuuid")
+	return id
+}

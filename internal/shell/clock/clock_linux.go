@@ -109,3 +109,9 @@ func HoldUntil(due time.Duration) {
 	at := unix.NsecToTimespec(int64(due))
 	_, _, _ = unix.RawSyscall6(unix.SYS_CLOCK_NANOSLEEP, unix.CLOCK_BOOTTIME, unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&at)), 0, 0, 0)
 }
+
+// Boot names the span in which readings of Mono can be compared. It is empty if the system does not tell.
+func Boot() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
+	"path/filepath"
 	"slices"
 	"sort"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/statefile"
 )
+
+// LedgerFile is the ledger's name in a data folder.
+const LedgerFile = "erasures"
 
 // remembered is how many erasures a ledger keeps.
 const remembered = 16384
@@ -117,4 +121,10 @@ func readLedger(path string) (*ledger, error) {
 		return &ledger{}, errors.New(path + " is damaged")
 	}
 	return l.with(nil, 0), nil
+}
+
+// InFolder returns the erasures that a stopped proxy knew to have been done somewhere, and the ID of the last that it had done itself.
+func InFolder(dir string) (known []atlas.Erasure, done atlas.Version, err error) {
+	l, err := readLedger(filepath.Join(dir, LedgerFile))
+	return erasuresOf(l.Entries), l.Done, err
 }
