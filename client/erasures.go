@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 )
 
 // Erasure has all proxies get rid of the values that a key had up to some version.
@@ -19,6 +20,8 @@ type Erasures struct {
 	AtlasVersion uint64          `json:"atlas_version"`
 	UnderWay     []Erasure       `json:"under_way"`
 	Proxies      []ProxyErasures `json:"proxies"`
+	// LastVersion comes only from ErasuresFor. No value that its key has had is beyond it, and all later ones are.
+	LastVersion uint64 `json:"last_version,omitempty"`
 }
 
 // ProxyErasures says that a proxy has done the erasures whose IDs are at most Done.
@@ -29,7 +32,7 @@ type ProxyErasures struct {
 }
 
 // BeginErasure is for a key that has been deleted. In feeds it erases the values up to a version, which should
-// be that of the delete, as a feed tells it. `fletch erase` does all of that.
+// be that of the delete, as a feed or ErasuresFor tells it. `fletch erase` does all of that.
 func (c *Client) BeginErasure(ctx context.Context, key string, throughVersion uint64) (e Erasure, err error) {
 	body, _ := json.Marshal(Erasure{Key: key, ThroughVersion: throughVersion}) // only strings and numbers
 	err = c.do(ctx, &request{method: http.MethodPost, path: "/v1/erasures", body: body, serial: true}, &e)
@@ -39,5 +42,11 @@ func (c *Client) BeginErasure(ctx context.Context, key string, throughVersion ui
 // Erasures asks every proxy how far it has come.
 func (c *Client) Erasures(ctx context.Context) (all Erasures, err error) {
 	err = c.do(ctx, &request{method: http.MethodGet, path: "/v1/erasures", serial: true}, &all)
+	return all, err
+}
+
+// ErasuresFor is Erasures, with the last version of a key, which may be absent.
+func (c *Client) ErasuresFor(ctx context.Context, key string) (all Erasures, err error) {
+	err = c.do(ctx, &request{method: http.MethodGet, path: "/v1/erasures?key=" + url.QueryEscape(key), serial: true}, &all)
 	return all, err
 }

@@ -15,8 +15,11 @@ Found by: a test of an application engineer's work
 | The timer carries its seats, and frees them if the cart is gone | She may have bought them before she was erased, and they would be sold twice |
 | The block lists its holds | Every buyer parses the block, and a large sale's holds would not fit into a value. Each application would need that change |
 
-A hold that is made between the last look and the delete is still stranded, and so is one whose timer a listing misses while it moves. A plain `delete` of a cart is the application's own act, and waits for nothing.
+The delete is conditional on the version from before the last look, so a hold that is made in between is waited for too. [Bug 1483](bug-1483-erase-misses-a-moving-timer.md) is what remains.
+A plain `delete` of a cart is the application's own act, and waits for nothing.
 
-**Test.** `TestErasingACartStrandsNoSeat`.
+While a shelf is stranded, `erase` waits. It must: that shelf may have the cart's timer or not, and nothing outside it differs between the two. The timer may have gone there with any object that it needs.
 
-**Cost.** `erase` waits for timers, and for every shelf to answer a listing. Each key costs a read and a listing more.
+**Test.** `TestErasingACartStrandsNoSeat`, `TestAHoldThatIsMadeJustBeforeTheDeleteIsWaitedFor`, `TestAListingOfAKeysCallsAdmitsThatOneIsBetweenShelves`.
+
+**Cost.** `erase` waits for timers, and for every shelf to answer a listing. Each key costs a read and four listings more.

@@ -13,8 +13,7 @@ From cluster version 3, a leader also blanks such a receipt once it has had it, 
 
 **What lost.** Dropping the receipt would have marked its date as forgotten, and new IDs would be refused when that date came. Moving it to the archive, where it cannot travel, would have kept a retiring shelf from ending until then.
 
-**What is left.** The proxies do not look at one moment. A receipt's new shelf can miss it if it moves just between two proxies' first looks, or is dated only seconds beyond the minute that any ID may be ahead. That takes clocks that were ahead by minutes at most.
-It then expires within minutes of `--wait`, and leaves the files within `--erase-within`. That follows from reading, and has not been seen.
+**What is left.** A receipt that is dated only seconds too late is covered by the fix of [bug 1400](bug-1400-a-receipt-moves-behind-an-erasure.md). One that no proxy sees at its first look is [bug 1484](bug-1484-a-misdated-receipt-evades-the-first-look.md).
 
 **Test.** `TestAnErasureWaitsForTheReceiptsFromBeforeItWhateverTheirDates`, `TestAnErasureWaitsForAReceiptOfTheFutureThatHasMoved`, `TestAReceiptOfTheFutureLosesItsValueInTimeAndStillStopsARepeat`.
 

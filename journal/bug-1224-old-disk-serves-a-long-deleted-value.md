@@ -1,6 +1,6 @@
 # Bug 1224: an old disk serves an erased value whose delete the feed had dropped
 
-State: open
+State: fixed
 
 Found by: a test of the fixes of rights and erasure
 
@@ -8,7 +8,11 @@ Found by: a test of the fixes of rights and erasure
 
 **Cause.** That of [bug 1220](bug-1220-snapshot-serves-a-long-deleted-value.md): the erasure goes through version 0, so the ledger covers nothing.
 
-**Why it is open.** There was no time to build a safe fix. Masking all versions up to the erasure's date would hide a value that was written just after the delete, or for as long as clocks were ahead. Dropping the old disk's feeds loses changes if several disks are old.
-The holder should tell a version that lies between an absent key's earlier ones and its next. That changes a message.
+**Fix.** Before it deletes, `fletch erase` asks for a version that lies between the key's earlier values and its next (`GET /v1/erasures?key=`).
+Holders already tell that to watches, which must order absent states too. So no message has changed, and it works at cluster version 2.
 
-**Test.** `TestAnOldDiskBringsBackNoValueWhoseDeleteFeedsHadDropped` is expected to fail.
+**What lost.** Masking all versions up to the erasure's date would hide a value that was written just after the delete. Dropping the old disk's feeds loses changes if several disks are old.
+
+**Test.** `TestAnAbsentKeysLastVersionLiesBetweenItsValues`, and on real processes `TestAnOldDiskBringsBackNoValueWhoseDeleteFeedsHadDropped`.
+
+**Cost.** One more read for each key.

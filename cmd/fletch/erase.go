@@ -27,7 +27,8 @@ Backups, and whatever a consumer has copied, still have the values. See docs/era
 	}
 	wait := cmd.Flags().Bool("wait", false, "end only once the values are gone, and fail if a proxy is absent")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, keys []string) error {
-		if err := awaitCalls(ctx, c, out, keys); err != nil {
+		calls := newCallWait(out)
+		if err := awaitCalls(ctx, c, calls, keys); err != nil {
 			return err
 		}
 		begun := make([]client.Erasure, len(keys))
@@ -35,7 +36,7 @@ Backups, and whatever a consumer has copied, still have the values. See docs/era
 		all.SetLimit(8)
 		for i, key := range keys {
 			all.Go(func() (err error) {
-				if begun[i], err = undo.Erase(ctx, c, key); err != nil {
+				if begun[i], err = undo.Erase(ctx, c, key, calls); err != nil {
 					return fmt.Errorf("%s: %w", key, err)
 				}
 				return nil
@@ -52,19 +53,21 @@ Backups, and whatever a consumer has copied, still have the values. See docs/era
 	return cmd
 }
 
-func awaitCalls(ctx context.Context, c *client.Client, out *printer, keys []string) error {
-	deadline := time.Now().Add(undo.LongestWaitForCalls)
+func newCallWait(out *printer) undo.CallWait {
+	var notes sync.Mutex
+	return undo.CallWait{Deadline: time.Now().Add(undo.LongestWaitForCalls), Note: func(obstacle string) {
+		notes.Lock()
+		defer notes.Unlock()
+		out.note("Not erased yet: %s.", obstacle)
+	}}
+}
+
+// awaitCalls comes before any delete, so that one key's distant call leaves all as they are.
+func awaitCalls(ctx context.Context, c *client.Client, calls undo.CallWait, keys []string) error {
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(8)
-	var notes sync.Mutex
 	for _, key := range keys {
-		all.Go(func() error {
-			return undo.AwaitCalls(ctx, c, key, deadline, func(obstacle string) {
-				notes.Lock()
-				defer notes.Unlock()
-				out.note("Nothing is erased yet: %s.", obstacle)
-			})
-		})
+		all.Go(func() error { return calls.Await(ctx, c, key) })
 	}
 	if err := all.Wait(); err != nil {
 		return hinted(fmt.Errorf("nothing is erased: %w", err), "if no follow-up needs a key's value, `fletch delete` it, and then erase it")

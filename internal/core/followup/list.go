@@ -2,6 +2,7 @@ package followup
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -27,12 +28,16 @@ func (s *Schedule) Backlog() atlas.Backlog {
 }
 
 // Receive takes a request to list or to drop. It returns false for any other message, and until the index is whole.
+// So it does for a listing of a key's follow-ups while one of those is on its way from here, since no shelf would list that.
 func (s *Schedule) Receive(m wire.ShelfMessage) bool {
 	if !s.unindexed.Done() {
 		return false
 	}
 	switch request := m.(type) {
 	case *wire.FollowUpsRequest:
+		if s.isGiving(request.Query.Key) {
+			return false
+		}
 		s.indexVisitors(0)
 		response := &wire.FollowUpsResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID, Counts: s.Waiting()}
 		response.Found, response.More = s.list(request.Query)
@@ -44,6 +49,20 @@ func (s *Schedule) Receive(m wire.ShelfMessage) bool {
 		return false
 	}
 	return true
+}
+
+// isGiving reports whether a follow-up that names a key is in a parcel which may not have been taken.
+func (s *Schedule) isGiving(key object.Key) bool {
+	names := func(f *object.FollowUp) bool { return slices.Contains(f.Keys, key) }
+	carries := func(o *object.Object) bool { return slices.ContainsFunc(o.FollowUps, names) }
+	for _, lane := range s.leader.Draft.Lanes {
+		for _, parcel := range lane.Outbox {
+			if slices.ContainsFunc(parcel.Objects, carries) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (s *Schedule) list(q wire.FollowUpQuery) (found []wire.Carried, more bool) {

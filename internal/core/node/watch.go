@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -19,6 +21,15 @@ func (n *Node) Watch(keys []object.Key) *Answer {
 
 // Unwatch undoes a Watch that was not refused.
 func (n *Node) Unwatch(keys []object.Key) { n.feeds.Unwatch(keys) }
+
+// LastVersion is that of watch.Feeds.
+func (n *Node) LastVersion(key object.Key, timeout time.Duration, done func(_ object.Version, known bool)) {
+	if n.readiness().vet(key) == nil {
+		n.feeds.LastVersion(key, timeout, done)
+	} else {
+		done(0, false)
+	}
+}
 
 // Resting implements watch.Node.
 func (d *dispatcher) Resting(key object.Key) (version object.Version, here bool) {

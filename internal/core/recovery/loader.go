@@ -76,7 +76,9 @@ func (l *Loader) beginPlan(inputs *atlas.Inputs) {
 	if l.planner, err = newPlanner(l.leader.ID(), inputs, summaries); err != nil {
 		l.env.Log.Warn("a recovery needs a new cut", "successor", l.leader.ID(), "error", err)
 		l.spoiled = true
+		return
 	}
+	l.planner.erasures = l.env.View.Erasures
 }
 
 // nextPart makes the part of a plan that follows those in a state. It returns nil if a page must come first.

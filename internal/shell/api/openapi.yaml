@@ -795,7 +795,7 @@ paths:
                 wait_ms: {type: integer, default: 0, description: How long to wait for a change. Half of the request's timeout is the most.}
                 max_bytes: {type: integer, maximum: 16777216, description: About the most bytes of keys and values. By default 4 MiB or else what the consumer reads in a second if that is more.}
                 previous_values: {type: boolean}
-                from_leaders: {type: boolean, description: Lets only each shelf's holder say that there is no more.}
+                from_leaders: {type: boolean, description: Lets only each shelf's holder say that there is no more. A page that is caught up then has all that was confirmed before its request.}
       responses:
         "200":
           description: A page.
@@ -807,6 +807,8 @@ paths:
     get:
       operationId: listErasures
       summary: Ask every proxy how far it has come with the erasures (scope admin)
+      parameters:
+        - {name: key, in: query, schema: {type: string}, description: Also asks for this key's `last_version`.}
       responses:
         "200":
           description: The erasures that some proxy has yet to do. A proxy has done those whose IDs are at most its `done`.
@@ -817,6 +819,7 @@ paths:
                 required: [atlas_version, under_way, proxies]
                 properties:
                   atlas_version: {type: integer}
+                  last_version: {type: integer, description: "No value that the key has had is beyond it, and all later ones are. The key may be absent."}
                   under_way: {type: array, items: {$ref: "#/components/schemas/Erasure"}}
                   proxies:
                     type: array

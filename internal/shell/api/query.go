@@ -75,6 +75,7 @@ var routeInputs = map[string]inputs{
 	"PUT /v1/cors":              {body: true},
 	"PUT /v1/emulation":         {body: true},
 
+	"GET /v1/erasures":           {query: params{"key": filled}},
 	"POST /v1/erasures":          {body: true},
 	"PUT /v1/feeds/{name}":       {body: true},
 	"POST /v1/feeds/{name}/read": {body: true},

@@ -38,6 +38,7 @@ type salvage struct {
 	spool  *spool
 	newest *atlas.Atlas
 	best   map[object.ShelfID]*backup.Remnant
+	erased *erasedCopies
 }
 
 // Salvage makes a backup of what some proxies' folders have, for a cluster that has lost most of its roll.
@@ -53,10 +54,13 @@ func Salvage(ctx context.Context, dirs []string, read ReadFolder, dest Store) (*
 	}
 	defer spool.close()
 	s := &salvage{spool: spool, best: map[object.ShelfID]*backup.Remnant{}}
+	if s.erased, err = readErasures(dirs); err != nil {
+		return nil, nil, err
+	}
 	for _, dir := range dirs {
 		a, replicas, err := read(dir)
 		if err == nil {
-			err = errors.Join(ctx.Err(), s.add(a, replicas))
+			err = errors.Join(ctx.Err(), s.add(dir, a, replicas))
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", dir, err)
@@ -71,7 +75,7 @@ func Salvage(ctx context.Context, dirs []string, read ReadFolder, dest Store) (*
 	return s.write(ctx, dest)
 }
 
-func (s *salvage) add(a *atlas.Atlas, replicas []replica.Saved) error {
+func (s *salvage) add(dir string, a *atlas.Atlas, replicas []replica.Saved) error {
 	if s.newest != nil && !bytes.Equal(a.Proxy(1).PublicKey, s.newest.Proxy(1).PublicKey) {
 		return errors.New("it belongs to another cluster than the folders before it")
 	}
@@ -91,7 +95,7 @@ func (s *salvage) add(a *atlas.Atlas, replicas []replica.Saved) error {
 		if err != nil {
 			return err
 		}
-		pages, err := s.spoolPart(part)
+		pages, err := s.spoolPart(part, s.erased.replace(id, dir))
 		if err != nil {
 			return err
 		}
@@ -101,9 +105,12 @@ func (s *salvage) add(a *atlas.Atlas, replicas []replica.Saved) error {
 	return nil
 }
 
-func (s *salvage) spoolPart(part *backup.Part) (pages []extent, err error) {
+func (s *salvage) spoolPart(part *backup.Part, see func(*backup.Entry)) (pages []extent, err error) {
 	for from := 0; from < part.Summary().Entries; {
 		page := part.Page(from)
+		for i := range page.Entries {
+			see(&page.Entries[i])
+		}
 		encoded, err := page.MarshalMsg(nil)
 		if err != nil {
 			return nil, err
@@ -145,10 +152,11 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 		ClusterVersion: int(max(a.Format.Required, atlas.EpochsSince)), HighestVersion: uint64(whole.Highest), UsedIDs: describeDates(whole.Used),
 		Regions: slices.Compact(slices.Sorted(slices.Values(regions))), Setup: admin.DescribeSetup(setup, false),
 	}})
-	manifest, err := w.finish(whole.Merge(w.add, func(key object.Key) {
+	lost := func(key object.Key) {
 		if losses.NameCount++; losses.NameCount <= maxLostNames {
 			losses.Names = append(losses.Names, key)
 		}
-	}))
+	}
+	manifest, err := w.finish(whole.Merge(s.erased.without(w.add, lost), lost))
 	return manifest, losses, err
 }

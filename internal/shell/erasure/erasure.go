@@ -12,7 +12,7 @@
 //   - In feeds, which keep it on purpose, until an erasure has them put a marker in its place (changefeed/erase.go).
 //
 // So a value is gone after the first scrub that begins once its receipts have expired. Scrubs come often enough for that to be in time.
-// For an erasure, a proxy scrubs as soon as the receipts should have expired, and checks that in the states which it has saved (receipts.go).
+// For an erasure, a proxy scrubs once the receipts have gone from its own states (receipts.go), and from all others' (agreement.go).
 // It then keeps the erasure in a ledger, so that no old disk or snapshot brings the values back (catchup.go).
 package erasure
 
@@ -78,6 +78,8 @@ type Service struct {
 	Config
 	// done is the ID of the last erasure that this run has done, with all before it.
 	done atomic.Uint64
+	// clearOf is that of the last which its latest look has found it clear of (agreement.go).
+	clearOf atomic.Uint64
 	// scrubbed is when the last scrub began, and restUntil when the next may.
 	scrubbed, restUntil time.Time
 	receipts            *receiptWaits
@@ -119,7 +121,7 @@ func (s *Service) Run(ctx context.Context) {
 		if time.Now().Before(s.restUntil) {
 			continue
 		}
-		ready := s.readyErasure(a)
+		ready := s.agreedErasure(ctx, a)
 		s.tellOfFutureReceipts(ctx)
 		if since := time.Since(s.scrubbed); ready == 0 && since >= 0 && since < time.Duration(early*float64(Period(s.Within, a.Settings.Receipts))) {
 			s.endErasures(ctx, a)
@@ -141,7 +143,7 @@ func Period(within, receipts time.Duration) time.Duration {
 	return max((within-lead-receipts-receipts/10)/2, within/10)
 }
 
-// readyErasure returns the ID of the last erasure for which only a scrub is left to do, or 0.
+// readyErasure returns the ID of the last erasure for which only a scrub is left to do here, or 0.
 func (s *Service) readyErasure(a *atlas.Atlas) (ready atlas.Version) {
 	if !s.hasCaughtUp() || slices.ContainsFunc(a.Shelves, func(s atlas.Shelf) bool { return s.Recovering() }) {
 		return 0

@@ -191,19 +191,6 @@ func TestASnapshotExpiresRatherThanShowWhatMayBeErased(t *testing.T) {
 	}
 }
 
-func TestAnOldDiskBringsBackNoValueWhoseDeleteFeedsHadDropped(t *testing.T) {
-	if knownbug.Fails(t, 1224, `still has the value`) {
-		return
-	}
-	c := newCluster(t)
-	record, _ := (&changefeed.Record{At: c.now - day, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
-	c.through = 0
-	c.erase("k")
-	if bytes.Contains(c.proxies[0].service.Mask(record), []byte(secret)) {
-		t.Error("a change from a day before the erasure still has the value")
-	}
-}
-
 func TestADiskCatchesUpOnErasuresBeforeItsProxyMakesAPage(t *testing.T) {
 	for name, spoil := range map[string]func(old, newest []byte) []byte{
 		"an old copy": func(old, _ []byte) []byte { return old },
@@ -261,7 +248,7 @@ func TestTheLedgerAndTheQuestionsKeepTheirForm(t *testing.T) {
 	asked := question{After: new(atlas.Version), Ahead: map[int64]atlas.Version{7: 2}}.encode()
 	const want = `{"ledger":{"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":1000000300000,"done_in":2}],"done":2},"crc32":3294655591}
 erasures:{"after":0,"ahead":{"7":2}}
-{"last":2,"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":1000000300000,"done_in":2}]}`
+{"last":2,"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":1000000300000,"done_in":2}],"clear_of":0}`
 	if got := fmt.Sprintf("%s%s\n%s", file, asked, c.proxies[0].service.Reply(asked[len(QuestionPrefix):])); got != want {
 		t.Errorf("they are\n%s", got)
 	}
@@ -321,4 +308,62 @@ func TestAnErasureUnderClocksThatWereAheadHoldsUpNone(t *testing.T) {
 	c.now += kept
 	c.proxies[0].hold(c.now)
 	c.expectReady(id, id, id)
+}
+
+// anyScrubs has all proxies look a few times, and reports whether one would complete an erasure.
+func (c *cluster) anyScrubs() (scrubs bool) {
+	for range 3 {
+		for _, p := range c.proxies {
+			scrubs = p.service.agreedErasure(c.t.Context(), c.atlas) != 0 || scrubs
+		}
+	}
+	return scrubs
+}
+
+func TestNoProxyScrubsWhileAReceiptCouldStillComeToIt(t *testing.T) {
+	for _, lead := range []object.Millis{50_000, wrongLead} {
+		c := newCluster(t)
+		date := c.now + lead
+		c.proxies[0].hold(date)
+		c.begin("k")
+		c.now += kept
+		c.proxies[0].hold()
+		if c.anyScrubs() {
+			t.Error("one scrubs while the receipt is between shelves")
+		}
+		c.now += kept
+		c.proxies[0].hold(date)
+		if c.anyScrubs() {
+			t.Error("one scrubs while another's shelf has failed to expire the receipt")
+		}
+		c.proxies[0].hold()
+		if !c.anyScrubs() {
+			t.Error("none scrubs, though the receipt is gone")
+		}
+	}
+}
+
+func TestAnErasureWaitsForAReceiptThatMovesBetweenFirstLooks(t *testing.T) {
+	if knownbug.Fails(t, 1484, "though the receipt is there") {
+		return
+	}
+	c := newCluster(t)
+	c.begin("k") // the second proxy has looked before the move, and the first after it
+	c.proxies[1].hold(c.now + 200_000)
+	c.now += kept
+	if c.anyScrubs() {
+		t.Error("one scrubs, though the receipt is there")
+	}
+}
+
+func TestAnOldDiskBringsBackNoMisdatedChange(t *testing.T) {
+	if knownbug.Fails(t, 1485, "still has the value") {
+		return
+	}
+	c := newCluster(t)
+	record, _ := (&changefeed.Record{At: c.now + day, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
+	c.erase("k")
+	if bytes.Contains(c.proxies[0].service.Mask(record), []byte(secret)) {
+		t.Error("a change that is dated a day too late still has the value")
+	}
 }

@@ -33,6 +33,8 @@ type reply struct {
 	Last      atlas.Version `json:"last"`
 	Forgotten atlas.Version `json:"forgotten"`
 	Entries   []entry       `json:"erasures,omitempty"`
+	// ClearOf is nil from a release that does not tell.
+	ClearOf *atlas.Version `json:"clear_of"`
 }
 
 func (q question) encode() []byte {
@@ -53,7 +55,7 @@ func (s *Service) Reply(text []byte) []byte {
 	}
 	s.receipts.hear(q.Ahead)
 	l := s.ledger.Load()
-	r := reply{Last: l.last(), Forgotten: l.Forgotten}
+	r := reply{Last: l.last(), Forgotten: l.Forgotten, ClearOf: new(atlas.Version(s.clearOf.Load()))}
 	if q.After != nil {
 		r.Entries = after(l.Entries, *q.After)
 	}

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -29,6 +30,12 @@ type receiptWaits struct {
 type receiptWait struct {
 	at    object.Millis
 	later []int64
+	// newest is the last second of any that has been seen here, but for those of the future.
+	newest int64
+}
+
+func (w receiptWait) isFor(second int64) bool {
+	return second <= secondOf(w.at+object.MaxLead) || slices.Contains(w.later, second)
 }
 
 func newReceiptWaits() *receiptWaits {
@@ -58,8 +65,15 @@ func (r *receiptWaits) see(erasures []atlas.Erasure, seconds map[int64]bool, now
 		if !r.begun(e.ID, now) {
 			at := min(e.At, now)
 			later := slices.DeleteFunc(slices.Collect(maps.Keys(seconds)), func(s int64) bool { return s <= secondOf(at+object.MaxLead) })
-			r.waits[e.ID] = receiptWait{at, later}
+			r.waits[e.ID] = receiptWait{at: at, later: later}
 		}
+		w := r.waits[e.ID]
+		for s := range seconds {
+			if w.isFor(s) && r.ahead[s] == 0 && s <= secondOf(now+wrongLead) {
+				w.newest = max(w.newest, s)
+			}
+		}
+		r.waits[e.ID] = w
 	}
 	last := erasures[len(erasures)-1].ID
 	for s := range seconds {
@@ -75,11 +89,24 @@ func (r *receiptWaits) over(id atlas.Version, seconds map[int64]bool, now, kept 
 	defer r.mu.Unlock()
 	w := r.waits[id]
 	for s := range seconds {
-		if s <= secondOf(w.at+object.MaxLead) || slices.Contains(w.later, s) || r.ahead[s] >= id {
+		if w.isFor(s) || r.ahead[s] >= id {
 			return false
 		}
 	}
 	return w.at+kept <= now
+}
+
+// firstUnexpired is the ID of the first erasure with a receipt that has been seen here, and may still be somewhere. Shelves sweep ten times in a receipt's life.
+func (r *receiptWaits) firstUnexpired(now, kept object.Millis) atlas.Version {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	first := atlas.Version(math.MaxUint64)
+	for id, w := range r.waits {
+		if w.newest >= secondOf(now-kept-kept/10) && w.newest <= secondOf(now+wrongLead) {
+			first = min(first, id)
+		}
+	}
+	return first
 }
 
 // tell has a function pass on what other proxies may not know, and keeps that for the next time unless it has reached all.

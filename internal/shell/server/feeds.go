@@ -11,3 +11,14 @@ func (b backend) ProveFeedEnd(shelf object.ShelfID, timeout time.Duration) atlas
 	proof, _ := askWithin(b.loop, maxRequests, timeout, func(done func(atlas.Version)) { b.core.ProveFeedEnd(shelf, done) })
 	return proof
 }
+
+func (b backend) LastVersion(key object.Key, timeout time.Duration) (_ object.Version, known bool) {
+	type answer struct {
+		version object.Version
+		known   bool
+	}
+	last, _ := askWithin(b.loop, maxRequests, timeout, func(done func(answer)) {
+		b.core.LastVersion(key, timeout, func(version object.Version, known bool) { done(answer{version, known}) })
+	})
+	return last.version, last.known
+}

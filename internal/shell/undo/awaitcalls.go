@@ -12,33 +12,55 @@ import (
 // LongestWaitForCalls covers a hold, and then the time to pay for it.
 const LongestWaitForCalls = 30 * time.Minute
 
-// AwaitCalls returns once no pending follow-up would read or write a key. Such a call needs the value for what it owes to
+// CallWait says how long to wait for follow-ups, and whom to tell why.
+type CallWait struct {
+	Deadline time.Time
+	Note     func(obstacle string)
+}
+
+// Await returns once no pending follow-up would read or write a key. Such a call needs the value for what it owes to
 // other objects: only a cart says which seats its timer must give back. It fails at once if one is due after the deadline.
-func AwaitCalls(ctx context.Context, c *client.Client, key string, deadline time.Time, note func(string)) error {
+func (w CallWait) Await(ctx context.Context, c *client.Client, key string) error {
 	for told := ""; ; {
-		obstacle, due, err := lastCallOn(ctx, c, key)
-		switch {
+		seen, err := lookForCalls(ctx, c, key)
+		switch obstacle := seen.obstacle; {
 		case err != nil || obstacle == "":
 			return err
-		case due.After(deadline) || time.Now().After(deadline):
+		case seen.due.After(w.Deadline) || time.Now().After(w.Deadline):
 			return fmt.Errorf("%s, and that is not over within %v", obstacle, LongestWaitForCalls)
 		case obstacle != told:
 			told = obstacle
-			note(obstacle)
+			w.Note(obstacle)
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(min(max(time.Until(due), time.Second), 10*time.Second)):
+		case <-time.After(min(max(time.Until(seen.due), time.Second), 10*time.Second)):
 		}
 	}
 }
 
+// look is a key's version, and what lastCallOn has said after that was read.
+type look struct {
+	version  uint64
+	obstacle string
+	due      time.Time
+}
+
+// lookForCalls lists twice, since a listing misses a call that completes a move between its questions to two shelves.
+func lookForCalls(ctx context.Context, c *client.Client, key string) (look, error) {
+	o, err := c.Get(ctx, key) // and not by a transaction, whose receipt would have the value
+	seen := look{version: o.Version}
+	for range 2 {
+		if err == nil && o.Exists() && seen.obstacle == "" { // no call can need a value that is gone already
+			seen.obstacle, seen.due, err = lastCallOn(ctx, c, key)
+		}
+	}
+	return seen, err
+}
+
 // lastCallOn describes the last of the pending calls that would read or write a key, or why there may be one. It returns "" if there is none.
 func lastCallOn(ctx context.Context, c *client.Client, key string) (obstacle string, due time.Time, err error) {
-	if o, err := c.Get(ctx, key); err != nil || o.Version == 0 { // no call can need a value that is gone already
-		return "", due, err
-	}
 	for after := ""; ; {
 		page, err := c.ListFollowUpsOf(ctx, key, client.Pending, after, 100)
 		if err != nil {

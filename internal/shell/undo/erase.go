@@ -3,6 +3,8 @@ package undo
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -11,28 +13,57 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
-// Erase deletes a key, and begins the erasure of all the values that it has had.
-func Erase(ctx context.Context, c *client.Client, key string) (client.Erasure, error) {
-	// What would refuse the erasure must do so before the delete.
-	all, err := c.Erasures(ctx)
+// deleteTries is how often in a row a key may change between the look for its calls and its delete. One that is
+// written faster than that, and has shown no call in all those looks, is deleted as it is.
+const deleteTries = 8
+
+// Erase deletes a key once no follow-up needs it, and begins the erasure of all the values that it has had.
+func Erase(ctx context.Context, c *client.Client, key string, wait CallWait) (client.Erasure, error) {
+	for try := 1; ; try++ {
+		last, err := prepareErasure(ctx, c, key)
+		if err != nil {
+			return client.Erasure{}, err
+		}
+		seen, err := lookForCalls(ctx, c, key)
+		switch {
+		case err != nil || seen.version == 0:
+		case seen.obstacle != "":
+			try, err = 0, wait.Await(ctx, c, key)
+		case try < deleteTries:
+			err = c.Delete(ctx, key, client.IfVersion(seen.version))
+		default:
+			err = c.Delete(ctx, key)
+		}
+		if err == nil && seen.obstacle != "" || hasStatus(err, http.StatusPreconditionFailed) {
+			continue
+		} else if err != nil {
+			return client.Erasure{}, err
+		}
+		fed, err := lastFedVersion(ctx, c, key)
+		if err != nil {
+			return client.Erasure{}, err
+		}
+		return c.BeginErasure(ctx, key, max(last, seen.version, fed))
+	}
+}
+
+// prepareErasure fails if the erasure would be refused, which must be known before the delete.
+// It returns a version that covers the key's values so far, also those that feeds have dropped.
+func prepareErasure(ctx context.Context, c *client.Client, key string) (last uint64, err error) {
+	all, err := c.ErasuresFor(ctx, key)
+	if hasStatus(err, http.StatusBadRequest) { // 4fe11fcb takes no key, and remembers no erasure that has ended
+		all, err = c.Erasures(ctx)
+	}
 	if err != nil {
-		return client.Erasure{}, err
+		return 0, err
 	}
-	if err := atlas.CheckErasures(len(slices.DeleteFunc(all.UnderWay, func(e client.Erasure) bool { return e.Key == key }))); err != nil {
-		return client.Erasure{}, err
-	}
-	was, err := c.Get(ctx, key) // and not by a transaction, whose receipt would have the value
-	if err != nil {
-		return client.Erasure{}, err
-	}
-	if err := c.Delete(ctx, key); err != nil {
-		return client.Erasure{}, err
-	}
-	through, err := lastFedVersion(ctx, c, key)
-	if err != nil {
-		return client.Erasure{}, err
-	}
-	return c.BeginErasure(ctx, key, max(through, was.Version))
+	others := slices.DeleteFunc(all.UnderWay, func(e client.Erasure) bool { return e.Key == key })
+	return all.LastVersion, atlas.CheckErasures(len(others))
+}
+
+func hasStatus(err error, status int) bool {
+	refusal, answered := errors.AsType[*client.Error](err)
+	return answered && refusal.Status == status
 }
 
 // lastFedVersion is that of a key's last delete in any feed. If all lack that, it is the last that they have.

@@ -1,0 +1,54 @@
+package followup_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// withTimer plays a story about a key at osaka-2 that carries one, and moves to whoever writes it.
+func withTimer(t *testing.T, play func(s *story.Stage, key object.Key)) {
+	story.Run(t, func(s *story.Stage) {
+		s.Deploy("osaka-1", "jobs", source)
+		key := s.Create("osaka-2")
+		stage{s}.plan("osaka-2", plan{In: 600, Call: "jobs.count", Write: keys(key)}, key)
+		play(s, key)
+	}, story.Pull)
+}
+
+func TestAListingOfAKeysCallsAdmitsThatOneIsBetweenShelves(t *testing.T) {
+	withTimer(t, func(s *story.Stage, key object.Key) {
+		parcel := story.Intercept(s, story.Carries(key))
+		write := s.Insist("seoul-2", s.WriteOp(key, "1"))
+		s.Await("the parcel", parcel.Any)
+		if page := s.FollowUps("tokyo-1", node.FollowUpQuery{State: wire.Pending, Key: key, Limit: 1}); len(page.Found)+len(page.Unanswered) == 0 {
+			t.Error("the listing shows no sign of the call")
+		}
+		parcel.End()
+		s.Finish(write)
+	})
+}
+
+func TestAListingOfAKeysCallsHasOneThatMovesMeanwhile(t *testing.T) {
+	if knownbug.Fails(t, 1483, "no sign of the call") {
+		return
+	}
+	withTimer(t, func(s *story.Stage, key object.Key) {
+		late := story.Intercept(s, func(m story.Sent[*wire.FollowUpsRequest]) bool { return m.Message.To == s.Shelf("osaka-2") })
+		var page *node.FollowUpPage
+		s.Machine("tokyo-1").FollowUps(node.FollowUpQuery{State: wire.Pending, Key: key, Limit: 1}, sim.Timeout, func(p node.FollowUpPage) { page = &p })
+		s.Advance(200 * time.Millisecond)
+		s.MustPut("seoul-2", key, "1")
+		late.End()
+		s.Await("the listing", func() bool { return page != nil })
+		if len(page.Found)+len(page.Unanswered) == 0 {
+			t.Error("the listing shows no sign of the call")
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
+)
+
+func TestAnAbsentKeysLastVersionLiesBetweenItsValues(t *testing.T) {
+	t.Parallel()
+	settings := atlas.DefaultSettings()
+	settings.Receipts = 10 * time.Second
+	c, err := Start(Options{Seed: 1, Regions: 3, Proxies: 2, Settings: settings})
+	s := &lostShelf{Cluster: c, t: t}
+	s.require(err == nil, "%v", err)
+	for _, absence := range []time.Duration{0, 30 * time.Second} { // the second outlasts its stub
+		before := s.put("osaka-1", "k", "1")
+		s.put("osaka-1", "k", "")
+		s.Advance(absence)
+		last := await(c, func(done func(object.Version)) {
+			c.Machine("seoul-1").process.accept(input{call: func(core *node.Node) {
+				core.LastVersion("k", Timeout, func(last object.Version, _ bool) { done(last) })
+			}})
+		})
+		after := s.put("osaka-1", "k", "2")
+		s.require(before < last && last < after, "between %d and %d it is %d", before, after, last)
+	}
+}
+
+func TestARecoveryRevivesNoValueThatIsBeingErased(t *testing.T) {
+	s := newLostShelf(t, 1)
+	erased, other := s.keyIn("erased", true), s.keyIn("other", true)
+	last := s.put("osaka-1", erased, "1")
+	earlier := s.put("osaka-1", other, "1")
+	s.put("osaka-1", other, "2")
+	s.Advance(time.Second)
+	s.Cut(s.voters[:3], s.voters[3:])
+	s.put("osaka-1", erased, "")
+	for _, e := range []atlas.Erasure{{Key: erased, Through: last}, {Key: other, Through: earlier}} {
+		s.require(s.Command(s.bystander, atlas.Command{Erase: &e}).Status == object.Succeeded, "%s is not erased", e.Key)
+	}
+	crashAll(s.voters[:3])
+	s.declareLost()
+	s.recoveryReport()
+	for key, want := range map[object.Key]string{erased: "", other: "2"} {
+		got := s.Get(s.bystander, key).Outcome
+		s.require(got.Status == object.Succeeded && string(got.Got[0].JSON) == want, "%s is %s", key, brief(got))
+	}
+}
