@@ -45,20 +45,19 @@ func Search(states []*Remnants, erasures []atlas.Erasure, readAfter object.Milli
 			}
 		}
 		for o := range r.contents.Objects.All {
-			f.add(o, o.Version <= through[o.Key])
+			f.add(o, through)
 		}
 		for _, parcel := range r.contents.Outbox {
 			for _, o := range parcel.Objects {
-				_, erased := through[o.Key]
-				f.add(o, erased)
+				f.add(o, through)
 			}
 		}
 	}
 	return f
 }
 
-func (f Finds) add(o *object.Object, erased bool) {
-	if erased && o.Exists() {
+func (f Finds) add(o *object.Object, through map[object.Key]object.Version) {
+	if o.Exists() && o.Version <= through[o.Key] {
 		f.Keys[o.Key] = true
 	}
 	for _, receipt := range o.Receipts {

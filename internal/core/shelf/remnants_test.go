@@ -23,6 +23,7 @@ func TestAnErasureWaitsForAllThatMayHaveTheValue(t *testing.T) {
 		"a stub":                      {[]Change{deleted}, false},
 		"a later value":               {[]Change{{Write: &Write{Key: "k", Version: 7, Value: []byte("1")}}}, false},
 		"a parcel":                    {[]Change{{Give: &Give{Lane: Lane{Peer: 2}, Objects: []Transfer{{Key: "k"}}}}}, true},
+		"a later value in a parcel":   {[]Change{{Write: &Write{Key: "k", Version: 7, Value: []byte("1")}}, {Give: &Give{Lane: Lane{Peer: 2}, Objects: []Transfer{{Key: "k"}}}}}, false},
 		"another object's receipt":    {[]Change{deleted, receipt(at, told)}, true},
 		"an archived receipt":         {[]Change{deleted, receipt(at, told), spilled}, true},
 		"a receipt without a value":   {[]Change{deleted, receipt(at, object.Outcome{})}, false},
