@@ -69,3 +69,18 @@ func TestAnAtlasThatLacksAShelfEndsNoPage(t *testing.T) {
 	s.write(added.Name, 1)
 	s.requireNoFalseEnd("osaka-1", old, 1)
 }
+
+// Only that shows a rewind, once the shelf has used the numbers again.
+func TestANewCursorHasTheSumOfTheRecordsBeforeIt(t *testing.T) {
+	s := newFeedStory(t, time.Hour, roomyFeed)
+	s.write("osaka-1", 3)
+	since, p := s.moment(), s.Machine("seoul-1").process
+	reader := changefeed.Reader{Atlas: p.atlas, Self: p.life.id, Feed: &s.feed, Silent: func(object.ProxyID) bool { return false }}
+	want := s.sleeper(ConsumerOptions{}).cursor.Shelves[s.shelf-1].At
+	for _, start := range []object.Millis{changefeed.Now, since} {
+		page := await(s.Cluster, func(done func(*changefeed.Page)) { p.makePage(reader.Seek(changefeed.Filter{}, start), done) })
+		at := page.Cursor.Shelves[s.shelf-1].At
+		s.require(at == want && at.Sum != 0, "from %d it is at %+v, and not at %+v", start, at, want)
+		s.write("osaka-1", 1)
+	}
+}

@@ -58,6 +58,7 @@ func (k *Keeper) serve(a *atlas.Atlas, q *Question, w *Want, now object.Millis) 
 		return Batch{Status: Unsure}
 	case q.Kind == Positions:
 		b := k.store.seek(a, id, q.Since)
+		b.To.Sum = k.store.sumBefore(id, b.To.Next)
 		if (b.Status < More || q.Since == Oldest && b.To.Next > 0) && k.supplied(id, now) {
 			b.Status = Unsure
 		}

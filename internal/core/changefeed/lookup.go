@@ -204,6 +204,22 @@ func (s *Store) seek(a *atlas.Atlas, id StreamID, since object.Millis) Batch {
 	return Batch{Status: More, To: Position{Next: from}}
 }
 
+// sumBefore is the Sum of the position at some number.
+func (s *Store) sumBefore(id StreamID, number uint64) (sum uint32) {
+	s.locked(func() {
+		if head, _ := s.head(id); head.Length == number {
+			sum = head.Sum
+		}
+	})
+	if sum == 0 && number > 0 {
+		_ = s.walk(id, number-1, func(r *Record, _ []byte) bool { // without that record it is not known
+			sum = r.Sum
+			return false
+		})
+	}
+	return sum
+}
+
 // seekRoughly is seek to within a segment, without the disk.
 func (s *Store) seekRoughly(id StreamID, since object.Millis, final uint64) (from uint64, known bool) {
 	s.mu.Lock()

@@ -52,6 +52,11 @@ func (r *Read) place(t *task) {
 		t.At.Next = slices.Min(skipped)
 		r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Dropped})
 	}
+	for _, b := range t.heard {
+		if b.To.Next == t.At.Next && b.To.Sum != 0 {
+			t.At = b.To
+		}
+	}
 }
 
 // positions lists those that have come with some status.
