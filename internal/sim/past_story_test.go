@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestTheFirstProxysClockDoesNotSetTheClustersPast(t *testing.T) {
@@ -20,4 +22,33 @@ func TestTheFirstProxysClockDoesNotSetTheClustersPast(t *testing.T) {
 			t.Errorf("with a clock that is off by %v, it is %d ms behind", wrong, lag)
 		}
 	}
+}
+
+func TestSlowClocksAfterAStopMisdateNoChange(t *testing.T) { startWithSlowClocks(t, true) }
+
+func TestSlowClocksAfterAPowerCutMisdateNoChange(t *testing.T) {
+	if knownbug.Fails(t, 1486, "the consumer has 0 changes") {
+		return
+	}
+	startWithSlowClocks(t, false)
+}
+
+func startWithSlowClocks(t *testing.T, stayedUp bool) {
+	const slow = time.Minute / 2
+	s := newFeedStory(t, time.Hour, roomyFeed)
+	crashAll(s.machines)
+	s.Advance(2 * time.Minute)
+	for _, m := range s.machines {
+		m.SetWallError(-slow)
+		m.Restart()
+		if stayedUp {
+			m.Core().CountStop(s.Wall())
+		}
+	}
+	s.settle()
+	since, op := s.moment(), s.Write(map[object.Key]string{s.key: "1"})
+	answer := await(s.Cluster, func(done func(node.Answer)) { s.Machine("seoul-1").Submit(op, Timeout, done) })
+	s.require(answer.Outcome.Status == object.Succeeded, "a write gets %+v", answer.Outcome)
+	s.Advance(time.Second)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 1)
 }

@@ -38,7 +38,7 @@ func (x *runner) publication(asked, op *object.Operation) shelf.Publication {
 	if p.At == 0 {
 		p.At = x.Env.WallAtZero + object.Millis(x.Env.Now.Milliseconds())
 	}
-	if past := x.Env.Past(); p.At < past-slowClocks {
+	if past := max(x.Env.Past(), x.Env.PastWithStop()); p.At < past-slowClocks {
 		p.At = past
 	}
 	if asked.RunsFollowUp() {
