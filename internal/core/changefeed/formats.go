@@ -90,6 +90,8 @@ type Progress struct {
 	// Copying is set while the shelf has more objects for the snapshot, of which Copied have been passed.
 	Copying bool
 	Copied  uint64
+	// Since is set if no keeper could say where to start. Records are then passed over until one is dated so late.
+	Since object.Millis `since:"3"`
 }
 
 // Snapshot is the cut that a consumer starts from.

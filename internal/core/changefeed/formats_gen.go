@@ -771,84 +771,6 @@ func (z Position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.At.Next)
-	o = msgp.AppendUint32(o, z.At.Sum)
-	o = msgp.AppendBool(o, z.Over)
-	o = msgp.AppendUint8(o, z.Appetite)
-	o = msgp.AppendBool(o, z.Copying)
-	o = msgp.AppendUint64(o, z.Copied)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "At")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.At.Next, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "At", "Next")
-		return
-	}
-	z.At.Sum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "At", "Sum")
-		return
-	}
-	z.Over, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Over")
-		return
-	}
-	z.Appetite, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Appetite")
-		return
-	}
-	z.Copying, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Copying")
-		return
-	}
-	z.Copied, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Copied")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Progress) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -1729,6 +1651,84 @@ func (z *firstOffer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *firstProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.At.Next)
+	o = msgp.AppendUint32(o, z.At.Sum)
+	o = msgp.AppendBool(o, z.Over)
+	o = msgp.AppendUint8(o, z.Appetite)
+	o = msgp.AppendBool(o, z.Copying)
+	o = msgp.AppendUint64(o, z.Copied)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.At.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At", "Next")
+		return
+	}
+	z.At.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At", "Sum")
+		return
+	}
+	z.Over, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Over")
+		return
+	}
+	z.Appetite, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Appetite")
+		return
+	}
+	z.Copying, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Copying")
+		return
+	}
+	z.Copied, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Copied")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstProgress) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *firstReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2046,6 +2046,94 @@ func (z *since3Offer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *since3Progress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.At.Next)
+	o = msgp.AppendUint32(o, z.At.Sum)
+	o = msgp.AppendBool(o, z.Over)
+	o = msgp.AppendUint8(o, z.Appetite)
+	o = msgp.AppendBool(o, z.Copying)
+	o = msgp.AppendUint64(o, z.Copied)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since3Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.At.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At", "Next")
+		return
+	}
+	z.At.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At", "Sum")
+		return
+	}
+	z.Over, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Over")
+		return
+	}
+	z.Appetite, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Appetite")
+		return
+	}
+	z.Copying, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Copying")
+		return
+	}
+	z.Copied, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Copied")
+		return
+	}
+	bts, err = z.Since.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since3Progress) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.Since.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *since3Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2170,6 +2258,33 @@ func (z *Offer) UnmarshalMsg(b []byte) ([]byte, error) {
 
 // Msgsize returns an upper bound on the encoded size.
 func (z *Offer) Msgsize() int { return (*since3Offer)(z).Msgsize() }
+
+// The shapes of Progress.
+type (
+	firstProgress  Progress
+	since3Progress Progress
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Progress) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Since == (Progress{}).Since {
+		return (*firstProgress)(z).MarshalMsg(b)
+	}
+	return (*since3Progress)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Progress) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 5 {
+		z.Since = (Progress{}).Since
+		return (*firstProgress)(z).UnmarshalMsg(b)
+	}
+	return (*since3Progress)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Progress) Msgsize() int { return (*since3Progress)(z).Msgsize() }
 
 // The shapes of Reply.
 type (

@@ -55,6 +55,8 @@ type Reader struct {
 	Bytes int
 	// FromLeaders takes only a leader's proof for it that a shelf has no more.
 	FromLeaders bool
+	// Past is a time that has come, both surely and by the cluster's clock.
+	Past object.Millis
 	// Silent reports whether a proxy has lately failed to answer. It is then not asked.
 	Silent func(object.ProxyID) bool
 }
@@ -251,8 +253,8 @@ func (r *Read) take(t *task, b *Batch) {
 		return
 	}
 	r.taken += len(b.Records)
-	if len(b.Records) > 0 {
-		r.page.Records = append(r.page.Records, b.Records)
+	if records := t.fromStart(b.Records); len(records) > 0 {
+		r.page.Records = append(r.page.Records, records)
 	}
 	t.Appetite = uint8(bits.Len(uint(len(b.Records))))
 	if b.Status == More {

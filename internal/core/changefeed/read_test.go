@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -54,5 +55,19 @@ func TestAPageFromLeadersHasWhatOnlyADistantFollowerKeeps(t *testing.T) {
 	page := pageOfSpans(t, [3]Span{{5, 8}, {5, 8}, {0, 8}}, func(r Reader) *Read { return r.Read(NewCursor(r.Feed, Filter{})) })
 	if at := page.Cursor.Shelves[0].At.Next; at != 8 || !page.More || len(page.Unreached)+len(page.Gaps) > 0 {
 		t.Errorf("the page ends at %d, More is %v, %v are unreached, and the gaps are %v", at, page.More, page.Unreached, page.Gaps)
+	}
+}
+
+func TestAStartWhileNoKeeperAnswersBringsNoEarlierChanges(t *testing.T) {
+	for _, since := range []object.Millis{1e12 + 5, Now} {
+		page := pageOf(t, [3]uint64{8, 8, 8}, func(r Reader) *Read {
+			r.Atlas.Format.InUse, r.Past = atlas.FeedDatesSince, 1e12+5+datedBeforePast
+			return r.Read(r.Seek(Filter{}, since).Page().Cursor)
+		})
+		var dates []object.Millis
+		_ = Each(slices.Concat(page.Records...), func(r *Record, _ []byte) bool { dates = append(dates, r.At-1e12); return true })
+		if !slices.Equal(dates, []object.Millis{5, 6, 7}) {
+			t.Errorf("since %d it gets the changes of %v", since, dates)
+		}
 	}
 }

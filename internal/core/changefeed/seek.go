@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -12,6 +13,9 @@ const (
 	Oldest object.Millis = 0
 	Now    object.Millis = math.MaxInt64
 )
+
+// datedBeforePast is how long before Reader.Past a later change may be dated, since shelves' clocks differ.
+const datedBeforePast object.Millis = 2000
 
 // Seek begins a consumer's first page, which has no records. Its cursor is before the changes that are dated at or after some time.
 func (reader Reader) Seek(filter Filter, since object.Millis) *Read {
@@ -31,7 +35,7 @@ func (reader Reader) Seek(filter Filter, since object.Millis) *Read {
 }
 
 // place chooses among the positions that a stream's sources have named. A stream that nobody can place is read
-// from its first record, since an early start costs only repeats or a gap, where a late one would hide changes.
+// from its first record, since an early start costs only work or a gap, where a late one would hide changes.
 func (r *Read) place(t *task) {
 	doubtful := r.outdated || len(t.awaited) > 0 || len(t.positions(Unsure)) > 0
 	shown, skipped := t.positions(More), t.positions(Skipped)
@@ -51,12 +55,33 @@ func (r *Read) place(t *task) {
 	case len(skipped) > 0 && !doubtful:
 		t.At.Next = slices.Min(skipped)
 		r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Dropped})
+	case r.Atlas.Format.InUse < atlas.FeedDatesSince:
+	case since == Now:
+		t.Since = max(r.Past-datedBeforePast, 0)
+	default:
+		t.Since = since
 	}
 	for _, b := range t.heard {
 		if b.To.Next == t.At.Next && b.To.Sum != 0 {
 			t.At = b.To
 		}
 	}
+}
+
+// fromStart leaves out the encoded records that come before the consumer's start.
+func (p *Progress) fromStart(records []byte) []byte {
+	if p.Since == 0 {
+		return records
+	}
+	_ = Each(records, func(r *Record, encoded []byte) bool { // the page's encoder reports what does not decode
+		if r.At < p.Since {
+			records = records[len(encoded):]
+		} else {
+			p.Since = 0
+		}
+		return p.Since != 0
+	})
+	return records
 }
 
 // positions lists those that have come with some status.

@@ -224,6 +224,12 @@ func (s *Store) setHeads(heads []Head, past object.Millis) {
 	s.heads, s.past = heads, past
 }
 
+// Past is the core's latest env.Env.Past.
+func (s *Store) Past() (past object.Millis) {
+	s.locked(func() { past = s.past })
+	return past
+}
+
 // head finds that of a stream. Its caller has the lock.
 func (s *Store) head(id StreamID) (h Head, found bool) {
 	if i := slices.IndexFunc(s.heads, func(h Head) bool { return h.Stream == id }); i >= 0 {

@@ -110,7 +110,7 @@ func (s *Service) makeInTurn(ctx context.Context, r *Request, read *changefeed.R
 
 func (s *Service) reader(r *Request) changefeed.Reader {
 	return changefeed.Reader{
-		Atlas: s.Proxy.Atlas(), Self: s.Self, Feed: r.Feed, Bytes: r.Bytes, FromLeaders: r.FromLeaders,
+		Atlas: s.Proxy.Atlas(), Self: s.Self, Feed: r.Feed, Bytes: r.Bytes, FromLeaders: r.FromLeaders, Past: min(s.Now(), s.Store.Past()),
 		Silent: func(id object.ProxyID) bool {
 			until, failed := s.silent.Load(id)
 			return failed && time.Now().Before(until.(time.Time))
