@@ -93,7 +93,9 @@ func (s *Store) beginRound(a *atlas.Atlas, self object.ProxyID, now object.Milli
 			st.discard()
 			continue
 		}
-		st.learn(Horizon{st.start(), max(now, s.past)})
+		if st.horizon.End < st.start() { // a clock may be slow, so it replaces no horizon
+			st.learn(Horizon{st.start(), max(now, s.past)})
+		}
 		if offer := st.offer(a); len(st.held)+len(st.owed) > 0 || offer.Horizon != nil {
 			offers = append(offers, offer)
 			st.offeredFor++

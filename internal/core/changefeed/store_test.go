@@ -491,3 +491,13 @@ func TestARecordThatItsFeedHasDroppedIsOwedNoLonger(t *testing.T) {
 		t.Error("it is still owed, an hour after it has expired")
 	}
 }
+
+func TestASlowClockMakesNoHorizonEarlier(t *testing.T) {
+	b := newBench(t)
+	b.fill(5, 8)
+	b.beginRound(b.atlas, 1, b.now)
+	b.beginRound(b.atlas, 1, b.now-60_000)
+	if got := b.stream(theStream).horizon; got != (Horizon{5, b.now}) {
+		t.Errorf("it has become %+v", got)
+	}
+}
