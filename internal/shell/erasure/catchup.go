@@ -127,15 +127,18 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 		}
 	}
 	l := s.ledger.Load()
-	mask, doubtful := l.mask, changefeed.Mask{}
+	var underWay, doubtful changefeed.Mask
+	mask := l.mask
 	if cut := page.Cursor.Snapshot; page.Snapshot {
 		if cut.Cut < l.Forgotten {
 			return changefeed.ErrExpired
 		}
 		mask, doubtful = l.maskOfCut(cut.Cut), l.doubtfulInCut(cut.Cut)
+	} else {
+		underWay = changefeed.NewMask(s.Proxy.Atlas().Erasures) // the keepers may have yet to rewrite their files
 	}
 	for i, records := range page.Records {
-		page.Records[i] = mask.Apply(records)
+		page.Records[i] = mask.Apply(underWay.Apply(records))
 		if !bytes.Equal(doubtful.Apply(page.Records[i]), page.Records[i]) {
 			return changefeed.ErrExpired
 		}

@@ -367,3 +367,13 @@ func TestAnOldDiskBringsBackNoMisdatedChange(t *testing.T) {
 		t.Error("a change that is dated a day too late still has the value")
 	}
 }
+
+func TestAnErasureHidesItsChangesFromItsBeginning(t *testing.T) {
+	c := newCluster(t)
+	c.begin("k")
+	record, _ := (&changefeed.Record{Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
+	page := &changefeed.Page{Records: [][]byte{record}, Cursor: &changefeed.Cursor{}}
+	if err := c.proxies[0].service.MaskPage(t.Context(), page); err != nil || bytes.Contains(page.Records[0], []byte(secret)) {
+		t.Errorf("the page has the value, or fails with %v", err)
+	}
+}
