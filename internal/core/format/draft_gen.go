@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "36e162ff77041beb"
+const goldenDigest = "b257ab65dd86b272"
