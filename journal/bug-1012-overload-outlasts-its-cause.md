@@ -34,11 +34,40 @@ So the capacity was probably lower by then. It was not measured again.
 | before, beside a build | 1,064 | 625 | 106,814 | 97% | 2 | 24 to 33% |
 | after | 3,052 | 5,441 | 19,594 | 0% | 0 | 9 to 22% |
 
-**What is left.** The aim is 70% of the capacity, quick refusals, and normal waits 5 s after the surge. It is not met.
-- Offered five times the capacity, a prototype answered about two thirds of it. But it could not refuse the rest as fast as they came, and waits were still long 14 s later.
-  `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` shows that on a doorway with the measured costs, and is expected to fail.
-- In a surge's first seconds, many operations that were let in take over a second, so their clients send copies. Where they wait is not traced.
-- Not run: TLS, service tokens, a hot block, a failover near capacity, and large fleets.
+**The second part.** A refusal costs about 50 µs, and a new connection about twice that. Every request that waits makes its client open another, so a late refusal costs three.
+
+| What happened | Now | Test |
+|---|---|---|
+| Nobody was refused at once for a surge's first 1.3 s, in which clients opened 18,000 connections | a line that is longer than anybody may wait refuses at once | `TestASurgeIsRefusedBeforeItHasProvedToBeARush` |
+| Polls went on while their verdicts lay in the crew's queue, with all answers behind them | a poll waits for the crew. By itself: 1,972 answers a second came within 1 s, and 604 without | `TestAPollOfTheDoorWaitsForTheCrewsJobs` |
+| The listener had one short turn in a long poll | it makes up for that. By itself: 8,273 connections, and 16,186 without | `TestAListenerMakesUpForALateTurnWithinItsShare` |
+| A new JWT for every five refusals left too little time to refuse the rest | one for eight | `TestAtFourTimesItsCapacityADoorRefusesAsFastAsTheCrowdComes` |
+| Lines ran dry while refusals were held back | those start | `TestAPollWithRoomStartsThoseWhoseRefusalsAreHeldBack` |
+| Whoever was refused after the surge went behind all its turns | an eighth of the rate is for early turns | `TestWhoeverIsRefusedAfterASurgeDoesNotGoBehindAllOfIt` |
+
+Polls that were 20 ms longer and had 2,000 refusals lost: only 305 answers a second came within 1 s. Taking no reads along while refusals are held back showed no gain.
+
+The machine's speed changed by about half with its neighbours' work, so single runs compare badly. The calm runs lack some of the last two rows. No run without a fault had an election, where that was looked at.
+
+| The independent client | Answers a second in the surge | Within 1 s, from 5 s after |
+|---|---|---|
+| 13,000 a second, before, busy machine | 2,549 | 68% |
+| after, calm | 5,852 | 95% |
+| after, busy | 2,459; 2,941; 2,516 | 75%; 91%; 96% |
+| 27,500 a second, calm | 4,310 | 99% |
+| one hot block, busy | 2,386 | 26% |
+| one service token, 18,000 a second | 6,646 | 7% |
+
+In the surge, `where` took 0.8 to 1.6 s, `status` 0.6 s and `leave` 2.1 s. A kill at 4,800 a second caused no collapse: 4,200 to 4,700 were answered.
+The lab answered 9,982 a second in its surge on the calm machine, and never answered 37 later ones. With all rows, on the busy one, those were 5,214 and 14,740.
+`flapping-region`, on ten proxies at four fifths of four cores and with its times halved, left nothing unanswered. At twice that rate its generator fell 30 s behind, and under 100 a second were answered after the faults. That is not traced.
+
+**What is left.** The aim is 70% of the capacity, quick refusals, and normal waits 5 s after the surge. It is met only with JWTs, on the calm machine.
+- A service's operation costs only about three refusals. A crowd of those soon comes faster than it can be refused, and its copies outlast it.
+  `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` shows that limit on a doorway with the measured costs, and is expected to fail.
+- The refused return at half of the capacity, and from a window at all of it. With the usual load, that can be an overload again, as with the hot block.
+- Not run: TLS, `record-sale`, and large fleets.
 
 **Cost.** A checkout whose token is new to its proxy has no priority, which is true of every shopper who has just come from another proxy. While a door refuses, its polls are longer.
 A client that closes only its own half gets 429 from a crowded door. A JWT is hashed twice.
+A surge's first refusals come sooner, so some are refused who might just have been served.
