@@ -59,7 +59,7 @@ The machine's speed changed by about half with its neighbours' work, so single r
 | one service token, 18,000 a second | 6,646 | 7% |
 
 In the surge, `where` took 0.8 to 1.6 s, `status` 0.6 s and `leave` 2.1 s. A kill at 4,800 a second caused no collapse: 4,200 to 4,700 were answered.
-The lab answered 9,982 a second in its surge on the calm machine, and never answered 37 later ones. With all rows, on the busy one, those were 5,214 and 14,740.
+The lab answered 9,982 a second in its surge on the calm machine, and never answered 37 later ones. With all rows, on the busy one, those were 5,214 and 14,740, and then 6,783 and 3,424. How much of that difference is the machine's is not known.
 `flapping-region`, on ten proxies at four fifths of four cores and with its times halved, left nothing unanswered. At twice that rate its generator fell 30 s behind, and under 100 a second were answered after the faults. That is not traced.
 
 **What is left.** The aim is 70% of the capacity, quick refusals, and normal waits 5 s after the surge. It is met only with JWTs, on the calm machine.
