@@ -12,4 +12,4 @@ Found by: a tester of the fix that makes more proxies vouch for a token
 
 **Test.** `TestTheAdviceSaysHowToConfirmADiskWhereNoTokenIsTaken`.
 
-**Cost.** One more sentence. The operator still needs a shell on those machines: see [bug 33](bug-33-restart-after-a-lost-region.md).
+**Cost.** One more sentence. The operator still needs a shell on one of those machines: see [bug 33](bug-33-restart-after-a-lost-region.md).

@@ -16,7 +16,11 @@ Calls that do not use the time no longer wait at all. A shelf that still cannot 
 
 **The bound.** Too few referees. Take three proxies, of which one is down and one is 10 s ahead of the other. Either that clock has stepped, or it alone has seen a freeze. One clock is wrong in both cases,
 and all that can be heard is the same, so any answer is wrong in one of them. No fix is possible without a clock from outside the cluster.
-With two proxies a region the three that agree are only half, and may all have missed a freeze.
+
+> A: at time *t*, Osaka's wall clock steps ahead by 10 s, and a call without a date arrives. B: at *t* both machines are frozen for 10 s, Seoul's with its wall clock, and then that call arrives.
+> All four clocks read the same in both. An answer of *t* is 10 s late in B. One of *t* + 8 s or more is early in A, and expires holds that still run.
+
+With two proxies a region the three that agree are only half, and may all have missed a freeze, which the guarantee on `ctx.now` allows.
 Since bug 160 was fixed this holds for any voter's clock, and not only the holder's: the holder may be the one that missed the freeze.
 
 **An attempt that failed.** The skip counted only as far as some other voter's clock had gained too. That ended the wait. But if those voters had missed a true freeze, `ctx.now` then lagged,

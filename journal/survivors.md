@@ -19,3 +19,11 @@ Suppose that Tokyo's cut ends just as Osaka's begins. Today Seoul's voter and To
 
 So the rule trades one outage for another. The new one strikes with one region down at a time, where we promise to serve, and `confirm-disk` does not end it.
 The trade may be right where no fourth voter can be had, and the region has been gone for long. That needs a model of entering and leaving the rule, in two steps like a joint change.
+
+## A farewell
+A voter that stops gracefully could tell the live ones what its disk has, and count as sure if it returns with just that. In between it cannot have become sure without them, so it has forgotten nothing.
+That holds in `spec/region.pml` (`FAREWELL`), until an operator may confirm a disk (`CONFIRM`):
+
+> A: the voter stops, and later starts on its own disk. B: in between it runs, cut off with the region that seemed lost. Its disk is truthfully confirmed, they commit a write, and it is restored to the farewell.
+
+To be safe, `confirm-disk` would have to wait for those who heard the farewell, and so fail just when they are gone. It was not built.

@@ -176,6 +176,10 @@ If a region has half of the proxies or more, they share one vote fewer than the 
 > A: the other proxies are dead. B: they are cut off, and serve.
 > This side sees the same in both, so whatever revives it in A makes two sides in B.
 
+For exactly half, as with two regions of four, B is that the other half has made the same decision. So of two halves at most one can go on, and no design outlives the loss of either.
+A tie-breaker would save one of the two, and [is not built](one-cluster.md#options). An operator's word cannot tell A from B, since each side may have an operator.
+`TestOnlyTheSideWithMostOfTheRollGoesOn` plays B.
+
 What is left can [found a new cluster](../docs/recovery.md#half-of-the-cluster-is-gone), with a new authority and new tokens, and the objects that survive. Proxies that die a few at a time leave the roll after `--replace-after`, and never lead to this.
 
 This needs cluster version 2. It assumes that most proxies of an earlier roll are not started again together on disks of that time, where no later proxy reaches them. That is [the bound on old disks](#old-disks).
@@ -236,7 +240,7 @@ Safety never depends on these. Getting an answer does.
   It then waits for that voter, or for an operator to [confirm disks](../docs/recovery.md#a-voter-has-merely-restarted). With one region lost, one more voter that dies *or restarts*
   can stop a shelf until the region is back or the lost replicas have been rebuilt. With `--replicas 3`, a shelf that has
   lost one voter cannot outlast the restart of another.
-  A voter of a new shelf is unsure too, until it has heard its first leader. A power cut that erases a region needs an operator: [a known issue](bug-33-restart-after-a-lost-region.md).
+  A voter of a new shelf is unsure too, until it has heard its first leader. A power cut that erases a region needs an operator: [a bound](bug-33-restart-after-a-lost-region.md).
 - **A proxy takes requests only with a current atlas.** That is one which the atlas's leader, or over half of all proxies, have confirmed in the last 2 s.
   The leader does so only while it hears [most of the roll](#one-cluster). So a minority refuses, however many regions it spans. After a start or a lapse, a proxy also needs the atlases of two peers, one in another region.
   Proxies that have just started may have old disks, so they count only if all answer.

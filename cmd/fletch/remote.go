@@ -112,8 +112,11 @@ func (r *remote) readManifest(config *client.Config) error {
 }
 
 // spell adds the flags with which a command of an outage reaches the cluster as this one has. It goes
-// to the proxy that its --url names, and otherwise to the one that answered.
+// to the proxy that its --url names, and otherwise to the one that answered. One with --data needs none.
 func (r *remote) spell(command string, s *client.Status) string {
+	if strings.Contains(command, " --data ") {
+		return command
+	}
 	command, url, addressed := strings.Cut(command, " --url ")
 	i := slices.IndexFunc(s.Proxies, func(p client.ProxyStatus) bool {
 		return addressed && p.URL == url && p.Up || !addressed && p.Name == s.Proxy

@@ -151,7 +151,7 @@ func TestARevokedAdminTokenConfirmsNoDiskThroughProxiesThatWereCutOff(t *testing
 	if a := send(t, stolen.Secret, "POST", url, ""); a.status == http.StatusOK {
 		t.Errorf("the revoked token has confirmed a disk: %s", a.body)
 	}
-	for name, works := range map[string]bool{few[0].Name: true, few[1].Name: false} {
+	for name, works := range map[string]bool{few[0].Name: true, few[1].Name: true, "nobody": false} {
 		if output, err := exec.CommandContext(within(t), binary, "confirm-disk", name, "--data", few[0].Data).CombinedOutput(); (err == nil) != works {
 			t.Errorf("for %s in the folder of %s: %v: %s", name, few[0].Name, err, output)
 		}

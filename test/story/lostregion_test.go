@@ -2,9 +2,14 @@ package story_test
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
@@ -84,34 +89,82 @@ func TestAPowerCutThatErasesOneRegion(t *testing.T) {
 	if testing.Short() {
 		t.Skip("make test-all runs this")
 	}
-	for name, advised := range map[string]bool{"ends by itself": false, "ends once the disks are confirmed": true} {
-		t.Run(name, func(t *testing.T) {
-			if !advised && knownbug.Fails(t, 33, `objects are refused, though three intact disks have each`) {
-				return
-			}
-			story.Run(t, func(s *story.Stage) {
-				keys, _ := objectOnEveryShelf(s)
-				for _, m := range s.Machines() {
-					m.Crash()
-				}
-				for _, m := range s.In("tokyo") {
-					m.Wipe()
-				}
-				for _, region := range []string{"osaka", "seoul", "frankfurt", "virginia", "tokyo"} {
-					for _, m := range s.In(region) {
-						m.Restart()
-					}
-				}
-				s.Advance(10 * time.Minute)
-				if advised {
-					obey(t, s, findOutages(s)[0])
-					s.Advance(50 * time.Second)
-				}
-				if refused := countRefused(s, "osaka-1", keys); refused > 0 {
-					t.Errorf("after ten minutes, %d of %d objects are refused, though three intact disks have each", refused, len(keys))
-				}
-			})
+	story.Run(t, func(s *story.Stage) {
+		keys, _ := objectOnEveryShelf(s)
+		cutPowerErasing(s, "tokyo", func() {})
+		s.Advance(10 * time.Minute)
+		obey(t, s, findOutages(s)[0])
+		s.Advance(50 * time.Second)
+		if refused := countRefused(s, "osaka-1", keys); refused > 0 {
+			t.Errorf("after ten minutes, %d of %d objects are refused, though three intact disks have each", refused, len(keys))
+		}
+	})
+}
+
+func cutPowerErasing(s *story.Stage, region string, meanwhile func()) {
+	for _, m := range s.Machines() {
+		m.Crash()
+	}
+	meanwhile()
+	for _, m := range s.Machines() {
+		if m.Region != region {
+			m.Restart()
+		}
+	}
+	for _, m := range s.In(region) {
+		m.Wipe()
+		m.Restart()
+	}
+}
+
+// In the second run a write is confirmed, and its one disk outside Tokyo goes back. The survivors' logs are the same in both, so neither may serve.
+func TestNothingShowsWhetherAPowerCutThatErasedARegionLostAWrite(t *testing.T) {
+	t.Parallel()
+	play := func(written bool) (logs []object.Mark) {
+		s := story.Sized(t, 3, 2)
+		key, id := s.Create("tokyo-2"), s.Shelf("tokyo-2")
+		voters := votersOf(s, id)
+		s.Advance(5 * time.Second)
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == replica.GroupID(id) && slices.Contains(voters[3:], l.To)
 		})
+		restore := func() {}
+		if written {
+			restore = voters[2].Backup()
+			s.MustPut("tokyo-2", key, "1")
+		}
+		cutPowerErasing(s, "tokyo", restore)
+		expectNeverStale(s, voters[2].Name, key, time.Minute)
+		for _, m := range voters[2:] {
+			groups := m.Core().Stats().Groups
+			r := groups[slices.IndexFunc(groups, func(r node.ReplicaState) bool { return r.ID == id })]
+			if logs = append(logs, r.Last); r.Refuted {
+				t.Fatalf("%s has heard of the write", m)
+			}
+		}
+		return logs
+	}
+	if without, with := play(false), play(true); !slices.Equal(without, with) {
+		t.Errorf("the logs end at %v without the write, and at %v with it", without, with)
+	}
+}
+
+func TestAPowerCutEndsByItselfLongAfterALostRegionWasRemoved(t *testing.T) {
+	if knownbug.Fails(t, 1470, `objects are refused, though every member is back`) {
+		return
+	}
+	s := story.Sized(t, 3, 2)
+	keys, _ := objectOnEveryShelf(s)
+	loseAtOnce(s, "tokyo")
+	s.Advance(30 * time.Second)
+	for _, m := range s.In("tokyo") {
+		mustRemove(s, "osaka-1", m.Name)
+	}
+	s.Advance(2 * time.Minute)
+	restartAfter(s, time.Second, running(s)...)
+	s.Advance(time.Minute)
+	if refused := countRefused(s, "osaka-1", keys); refused > 0 {
+		t.Errorf("%d of %d objects are refused, though every member is back", refused, len(keys))
 	}
 }
 
@@ -130,4 +183,71 @@ func TestTwoRegionsGoOnThoughOneWasAwayWhenTheThirdWasLost(t *testing.T) {
 	if refused := countRefused(s, "osaka-1", keys); refused > 0 {
 		t.Errorf("%d of %d objects are refused, with two regions of three up: %+v", refused, len(keys), findOutages(s))
 	}
+}
+
+// Two live voters of three could not bear a restart. So each shelf has five places until the region is back.
+func TestWithThreeReplicasARestartAfterARegionIsLostStopsNothing(t *testing.T) {
+	t.Parallel()
+	s := withThreeReplicas(t)
+	keys, shelves := objectOnEveryShelf(s)
+	loseAtOnce(s, "tokyo")
+	s.Advance(30 * time.Second)
+	for _, m := range running(s) {
+		restartAfter(s, time.Second, m)
+		s.Advance(10 * time.Second)
+		if refused := countRefused(s, "osaka-1", keys); refused > 0 {
+			t.Fatalf("after the restart of %s, %d of %d objects are refused", m, refused, len(keys))
+		}
+	}
+	for _, m := range s.In("tokyo") {
+		m.Restart()
+	}
+	s.Advance(10 * time.Second)
+	s.MustSettle()
+	for _, id := range shelves {
+		if voters := votersOf(s, id); !s.Atlas().Shelf(id).Ended() && len(voters) != 3 {
+			t.Errorf("with all regions back, shelf %d has the voters %v", id, voters)
+		}
+	}
+}
+
+// Twice the replicas would have the survivors refuse writes, which is worse than that a restart must wait.
+func TestSpareVotersAfterARegionIsLostTakeOnlySpareMemory(t *testing.T) {
+	t.Parallel()
+	s := withThreeReplicas(t)
+	keys, shelves := objectOnEveryShelf(s)
+	for _, key := range keys {
+		s.MustPut("osaka-1", key, strconv.Quote(strings.Repeat("x", 100_000)))
+	}
+	for _, m := range s.Machines() {
+		m.SetMemory(600_000)
+	}
+	s.Advance(5 * time.Second)
+	votes := func() map[*sim.Machine]int {
+		counts := map[*sim.Machine]int{}
+		for _, id := range shelves {
+			for _, m := range votersOf(s, id) {
+				counts[m]++
+			}
+		}
+		return counts
+	}
+	before := votes()
+	loseAtOnce(s, "tokyo")
+	s.Advance(30 * time.Second)
+	for m, after := range votes() {
+		if after > max(before[m], 3) {
+			t.Errorf("%s can spare memory for three shelves, and has gone from %d to %d", m, before[m], after)
+		}
+	}
+}
+
+func withThreeReplicas(t *testing.T) *story.Stage {
+	settings := atlas.DefaultSettings()
+	settings.Replicas = 3
+	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 2, Settings: settings})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &story.Stage{Cluster: c, T: t}
 }

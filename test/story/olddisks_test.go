@@ -11,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -230,13 +229,6 @@ func confirmDisks(machines []*sim.Machine) {
 
 func TestAPowerCutEndsByItselfThoughOneDiskIsOlderThanItsShelf(t *testing.T) {
 	powerCutWithDisksFromBeforeAShelf(t, 1, func([]*sim.Machine) {})
-}
-
-func TestAPowerCutEndsByItselfThoughTwoDisksAreOlderThanTheirShelf(t *testing.T) {
-	if knownbug.Fails(t, 33, `the answer is unavailable`) {
-		return
-	}
-	powerCutWithDisksFromBeforeAShelf(t, 2, func([]*sim.Machine) {})
 }
 
 // After a power cut every proxy is back. Some disks are copies from before a shelf that their proxies now vote in.

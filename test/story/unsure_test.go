@@ -132,10 +132,7 @@ func TestTheStatusLeadsOutOfEveryWaitForUnsureVoters(t *testing.T) {
 						break
 					}
 					outage := last[0]
-					outage.Commands = slices.DeleteFunc(slices.Clone(outage.Commands), func(command string) bool {
-						words := strings.Fields(command)
-						return words[1] == "confirm-disk" && s.old[s.Machine(words[2])]
-					})
+					outage.Commands = confirmingNoneOf(s.old, outage.Commands)
 					withheld = max(withheld, len(last[0].Commands)-len(outage.Commands))
 					if quoted := strings.Split(outage.Problem, "`"); len(outage.Commands) == 0 && len(quoted) == 3 {
 						outage.Commands = quoted[1:2] // the last resort

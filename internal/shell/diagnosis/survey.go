@@ -23,6 +23,9 @@ type Ask func([]object.ProxyID) map[object.ProxyID][]node.ReplicaState
 
 // Survey is what the voters of some groups have said of their replicas.
 type Survey struct {
+	// Dir is the data folder of the proxy that asks, for the commands that need it.
+	Dir string
+
 	atlas    *atlas.Atlas
 	self     object.ProxyID
 	stranded []object.ShelfID // as the proxy that asks believes

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
@@ -15,8 +16,8 @@ import (
 func TestCommandsOnOneFolderTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		confirmed := make(chan string, 10)
-		desk := tokenDesk{dir: t.TempDir(), thisRun: "first", log: slog.New(slog.DiscardHandler), confirmDisk: func(name string) error {
-			confirmed <- name
+		desk := tokenDesk{dir: t.TempDir(), thisRun: "first", log: slog.New(slog.DiscardHandler), stats: noStats, confirmDisk: func(names []string, _ time.Duration) error {
+			confirmed <- names[0]
 			return nil
 		}}
 		for _, err := range []error{os.Chmod(desk.dir, 0o700), os.WriteFile(filepath.Join(desk.dir, pki.KeyFile), nil, 0o600)} {

@@ -68,7 +68,7 @@ func TestARequestThatNoProxyTakesIsWithdrawn(t *testing.T) {
 // The first request was left for an earlier run, and has come back with a copy of the disk.
 func TestARequestInTheFolderConfirmsOnlyTheRunThatItsSenderHeardFrom(t *testing.T) {
 	confirmed := 0
-	desk := tokenDesk{dir: t.TempDir(), thisRun: "second", log: slog.New(slog.DiscardHandler), confirmDisk: func(string) error {
+	desk := tokenDesk{dir: t.TempDir(), thisRun: "second", log: slog.New(slog.DiscardHandler), stats: noStats, confirmDisk: func([]string, time.Duration) error {
 		confirmed++
 		return nil
 	}}
@@ -121,3 +121,5 @@ func TestARecoveryInTheFolderCountsFromTheProxysFirstAnswer(t *testing.T) {
 		t.Errorf("it counts from %v: %v", got, err)
 	}
 }
+
+func noStats() node.Stats { return node.Stats{} }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/offline"
+	"github.com/halden-market/fletch/internal/shell/shellword"
 )
 
 const (
@@ -58,7 +58,7 @@ func (t *test) run(name string) Result {
 		for _, c := range t.calls {
 			result.Calls = append(result.Calls, cut(c.String()))
 		}
-		result.Replay = fmt.Sprintf("fletch test %s --run %s --seed %d", quote(t.file.path), quote("^"+name+"$"), t.seed)
+		result.Replay = fmt.Sprintf("fletch test %s --run %s --seed %d", shellword.Quote(t.file.path), shellword.Quote("^"+name+"$"), t.seed)
 	}
 	return result
 }
@@ -201,14 +201,4 @@ func cut(text string) string {
 		return text
 	}
 	return strings.ToValidUTF8(text[:maxLine], "") + "…"
-}
-
-var plainWord = regexp.MustCompile(`^[\w./-]+$`)
-
-// quote makes one word for a shell.
-func quote(word string) string {
-	if plainWord.MatchString(word) {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }

@@ -45,12 +45,13 @@ type Config struct {
 	Auth          *operations.Authenticator
 	Objects       *operations.Runner
 	SecondCluster func() object.ProxyID
+	Dir           string // the data folder
 }
 
 func New(c Config) *Handlers {
 	return &Handlers{
 		backend: c.Backend, self: c.Self, run: rand.Text(), clock: c.Clock, rules: c.Rules, auth: c.Auth, objects: c.Objects,
-		secondCluster: c.SecondCluster, Surveyor: Surveyor{backend: c.Backend, self: c.Self},
+		secondCluster: c.SecondCluster, Surveyor: Surveyor{backend: c.Backend, self: c.Self, dir: c.Dir},
 	}
 }
 

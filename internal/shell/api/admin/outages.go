@@ -26,6 +26,7 @@ const (
 type Surveyor struct {
 	backend Backend
 	self    object.ProxyID
+	dir     string
 	calls   singleflight.Group
 	latest  atomic.Pointer[findings] // nil since the proxy last had no sign of trouble
 	// forecastAt is when the last forecast began. Only the one that is under way uses it.
@@ -45,6 +46,7 @@ func (s *Surveyor) survey() <-chan singleflight.Result {
 			return last, nil
 		}
 		survey := diagnosis.Take(s.backend.Atlas(), s.self, new(s.backend.Stats()), s.backend.AskReplicas)
+		survey.Dir = s.dir
 		found := &findings{survey, survey.Outages(), time.Now()}
 		s.latest.Store(found)
 		return found, nil

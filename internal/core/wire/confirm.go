@@ -1,0 +1,27 @@
+package wire
+
+import "github.com/halden-market/fletch/internal/core/format"
+
+//go:generate go run -C ../../../tools ./encoders $PWD/confirm.go confirm_gen.go
+//msgp:tuple ConfirmDisk DiskConfirmed
+
+// ConfirmationsSince is the cluster version from which a proxy passes on an operator's word for the disks of others.
+const ConfirmationsSince format.Version = 3
+
+// ConfirmDisk is an operator's word that the receiver's disk is current, if it is in that run. A Run of 0 only asks for the run.
+type ConfirmDisk struct {
+	RequestID uint64
+	Run       uint64
+}
+
+// Since implements format.Added.
+func (*ConfirmDisk) Since() format.Version { return ConfirmationsSince }
+
+// DiskConfirmed answers with the sender's run. It has obeyed if the request named that.
+type DiskConfirmed struct {
+	Request ConfirmDisk
+	Run     uint64
+}
+
+// Since implements format.Added.
+func (*DiskConfirmed) Since() format.Version { return ConfirmationsSince }
