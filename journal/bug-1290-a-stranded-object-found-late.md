@@ -13,3 +13,6 @@ Found by: a test of the fix of [bug 1105](bug-1105-a-found-stranded-object.md) f
 **Test.** `TestACallThatFindsAStrandedObjectByWayOfAnotherIsRefused`. On real proxies all ten calls got 503 within 1.3 s, under both placements.
 
 **Cost.** While some shelf is stranded, each found object that is in doubt costs up to two more round trips. The fix begins at cluster version 3. An older origin ignores a second handing back, so its calls on healthy objects would never finish.
+
+**Seen once more.** In one later run of 34, all ten calls got 504 after 0.7 s. Its logs were not kept, and 200 seeds of that case in the simulator showed nothing.
+An old arrow at the call's holder gives the same symptom, and is mended as [bug 1308](bug-1308-a-first-write-to-a-stranded-shelf-is-unknown.md). We do not know that it was that run's cause.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -63,4 +64,69 @@ func TestACallThatFindsAStrandedObjectByWayOfAnotherIsRefused(t *testing.T) {
 		s.Succeeded(s.Do("seoul-3", orderCall(s, "pay_each", order, cart+" "+healthy)))
 		s.Expect("seoul-3", cart, "1")
 	})
+}
+
+// The holder's arrow leads to a healthy region, and no answer will ever turn it.
+func TestACallThatFindsAStrandedObjectAlongAnOldArrowIsRefused(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		deployOrders(s)
+		order, stock := s.Create("virginia-2"), s.Create("frankfurt-2")
+		s.Expect("virginia-2", stock, "0")
+		story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "virginia" })
+		moveTo(s, "osaka-3", stock)
+		s.Advance(5 * time.Second)
+		loseShelf(s, "osaka-3")
+		for try := range 3 {
+			if a := s.Do("seoul-3", orderCall(s, "pay", order, stock)); a.Outcome.Status != object.Unavailable {
+				t.Errorf("try %d gets %s", try, story.Describe(a.Outcome))
+			}
+		}
+	})
+}
+
+func TestInAnOutageOnlyTheFirstWriteOfAHealthyObjectReadsItFirst(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		s.Expect("virginia-2", key, "0")
+		loseShelf(s, "osaka-3")
+		s.MustPut("virginia-2", key, "1")
+		reads := story.Watch(s, func(l story.Sent[*wire.Read]) bool { return l.Message.Route.Key == key })
+		s.MustPut("virginia-2", key, "2")
+		if reads.Any() {
+			t.Error("the second write has waited for a read")
+		}
+	})
+}
+
+// Searches in vain have spaced the proxy's own a second apart, which is longer than a warned request waits.
+func TestAKeyIsSoughtBeforeItsRequestIsRefusedInALongOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	t.Parallel()
+	settings := atlas.DefaultSettings()
+	story.Pull(&settings)
+	c, err := sim.Start(sim.Options{Regions: 5, Proxies: 8, Settings: settings})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story.Stage{Cluster: c, T: t}
+	story.Intercept(s, story.All[*wire.ArrowUpdate])
+	var carts []object.Key
+	for range 30 {
+		carts = append(carts, s.UnusedKey("osaka-3"))
+		s.MustPut("seoul-2", carts[len(carts)-1], "1")
+	}
+	unused := s.UnusedKey("osaka-3")
+	loseShelf(s, "osaka-3")
+	for range 150 {
+		s.Read("virginia-2", unused)
+		s.Advance(200 * time.Millisecond)
+	}
+	var reads []*story.Pending
+	for _, key := range carts {
+		reads = append(reads, s.Read("virginia-2", key))
+		s.Advance(70 * time.Millisecond)
+	}
+	s.Finish(reads...)
 }

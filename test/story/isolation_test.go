@@ -219,8 +219,8 @@ func TestASlowWriteOfAHealthyObjectFinishesDespiteAnOldArrow(t *testing.T) {
 	})
 }
 
-// The first try has left before its origin can know better, and a copy of it may yet reach the shelf.
-func TestAWriteAlongAnOldArrowToAStrandedObjectIsUnknownOnceAndThenRefused(t *testing.T) {
+// The arrow leads to a healthy region, but is from before the outage.
+func TestEveryWriteAlongAnOldArrowToAStrandedObjectIsRefusedInTime(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("frankfurt-2")
 		s.Expect("virginia-2", key, "0")
@@ -228,9 +228,9 @@ func TestAWriteAlongAnOldArrowToAStrandedObjectIsUnknownOnceAndThenRefused(t *te
 		moveTo(s, "osaka-3", key)
 		s.Advance(5 * time.Second)
 		loseShelf(s, "osaka-3")
-		for _, want := range []object.Status{object.TimedOut, object.Unavailable} {
+		for range 2 {
 			began := s.Now()
-			if a := s.Put("virginia-2", key, "1"); a.Outcome.Status != want || s.Now()-began > 1500*time.Millisecond {
+			if a := s.Put("virginia-2", key, "1"); a.Outcome.Status != object.Unavailable || s.Now()-began > 1500*time.Millisecond {
 				t.Errorf("after %v the write gets %s: %s", s.Now()-began, story.Describe(a.Outcome), a.Outcome.Detail)
 			}
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -48,25 +47,6 @@ func TestAShelfFailsOverThoughItsPartnerIsStranded(t *testing.T) {
 		s.Advance(30 * time.Second)
 		if a := s.Get("seoul-3", key); a.Outcome.Status != object.Succeeded {
 			t.Errorf("four of its voters run, and a read gets %s", story.Describe(a.Outcome))
-		}
-	})
-}
-
-func TestTheFirstWriteAlongAnOldArrowToAStrandedObjectIsRefused(t *testing.T) {
-	if knownbug.Fails(t, 1308, "its outcome is unknown") {
-		return
-	}
-	story.Run(t, func(s *story.Stage) {
-		key := s.Create("frankfurt-2")
-		s.Expect("virginia-2", key, "0")
-		story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "virginia" })
-		moveTo(s, "osaka-3", key)
-		s.Advance(5 * time.Second)
-		loseShelf(s, "osaka-3")
-		if a := s.Put("virginia-2", key, "1"); a.Outcome.Status == object.TimedOut {
-			t.Error("its outcome is unknown")
-		} else if a.Outcome.Status != object.Unavailable {
-			t.Errorf("it gets %s", story.Describe(a.Outcome))
 		}
 	})
 }

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "b257ab65dd86b272"
+const goldenDigest = "31344aa67fbaa79b"

@@ -15,6 +15,7 @@ const freshFor = 50 * time.Millisecond
 // Answered turns the arrow of an object that a holder has just answered about.
 func (r *Router) Answered(holder object.ProxyID, a object.Arrow) {
 	r.Arrows.Turn(a.Key, a.Place)
+	r.sightings.note(a)
 	if a.Place.Shelf != 0 && !r.env.Near(holder) && r.Holder(a.Place.Shelf) == holder {
 		r.fresh[a.Key] = r.env.Now
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// A search goes to every proxy, so the larger the fleet, the fewer there are.
+// A search goes to every proxy, so the larger the fleet, the fewer there are. In between, hubs carry the fresh keys: see searchRelay.
 const (
 	seekGapPerProxy = 10 * time.Millisecond
 	longestSeekGap  = time.Second
@@ -38,8 +38,9 @@ type seeker struct {
 }
 
 type seekList struct {
-	keys  []object.Key
-	bytes int
+	keys    []object.Key
+	bytes   int
+	relayed int // how many of the keys have gone to the hub
 }
 
 // Seek looks for an object whose bucket is stranded. If it is found, this proxy gets an arrow to it.
@@ -86,15 +87,4 @@ func (r *Router) sendSearch() {
 			r.env.Send(p.ID, search)
 		}
 	}
-}
-
-// MayBeStranded reports whether an object may be on a stranded shelf. Objects move within their
-// region more often than arrows tell, so that is true of all in the region of one. One without an arrow may be anywhere.
-func (r *Router) MayBeStranded(key object.Key) bool {
-	if !r.Outages.AnyStranded() {
-		return false
-	}
-	route := wire.Route{Key: key}
-	there := r.env.View.Shelf(r.Aim(&route))
-	return route.Place.Shelf == 0 || there != nil && r.Outages.StrandedIn(there.Region)
 }

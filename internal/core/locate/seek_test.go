@@ -11,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestKeysThatAreSoughtInVainLeaveRoomForOthers(t *testing.T) {
@@ -38,30 +37,25 @@ func TestKeysThatAreSoughtInVainLeaveRoomForOthers(t *testing.T) {
 	}
 }
 
-func TestAKeyIsSoughtBeforeItsRequestIsRefusedInALongOutage(t *testing.T) {
-	if knownbug.Fails(t, 1291, `has not been sought when its request is refused`) {
-		return
-	}
-	const tick, refusedAfter = 50 * time.Millisecond, 700 * time.Millisecond
-	askedAt := map[object.Key]time.Duration{}
-	e := env.New(1, atlas.NewView(cluster([]int{20, 20})), time.Minute, nil, func(_ object.ProxyID, m wire.Message) {
-		if search, is := m.(*wire.Search); is {
-			for _, key := range search.Keys {
-				delete(askedAt, key)
+func TestAHubSendsFewSmallSearchesHoweverManyItGets(t *testing.T) {
+	got := map[object.ProxyID]int{}
+	e := env.New(1, atlas.NewView(cluster([]int{20, 20})), time.Minute, nil, func(to object.ProxyID, m wire.Message) {
+		if searches, is := m.(*wire.Searches); is {
+			got[to]++
+			if len(searches.Of) > 2000 {
+				t.Fatalf("a message has %d searches", len(searches.Of))
 			}
 		}
 	})
 	router := locate.NewRouter(e)
-	for i := range int(time.Minute / tick) {
-		fresh := object.Key(fmt.Sprint("cart/", i))
-		askedAt[fresh] = e.Now
-		router.Seek(fresh)
-		e.Now += tick
-		router.Tick()
-		for key, at := range askedAt {
-			if e.Now-at >= refusedAfter {
-				t.Fatalf("%s has not been sought when its request is refused", key)
-			}
+	for range 20 {
+		for range 5000 {
+			router.RelaySearches(&wire.Searches{Of: []wire.Sought{{Seeker: 30, Keys: []object.Key{"cart/12345"}}}, HopsLeft: 1})
 		}
+		e.Now += 50 * time.Millisecond
+		router.Tick()
+	}
+	if len(got) != 20 || got[2] != 10 {
+		t.Errorf("in a second, the proxies get %v", got)
 	}
 }
