@@ -126,12 +126,13 @@ func (t *Table) Resume(ctx context.Context) (_ string, err error) {
 	return t.cursor, nil
 }
 
-// transact gives up on a connection that has gone silent.
+// transact gives up on a connection that has gone silent. So must the server, or that session's locks would stop the next.
 func (t *Table) transact(ctx context.Context, do func(context.Context, pgx.Tx) error) error {
 	patience := t.Patience << t.timeouts
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSilent)
 	defer cancel()
-	err := pgx.BeginFunc(ctx, t.conn, func(tx pgx.Tx) error { return do(ctx, tx) })
+	begin := fmt.Sprint("BEGIN; SET LOCAL idle_in_transaction_session_timeout = ", patience.Milliseconds())
+	err := pgx.BeginTxFunc(ctx, t.conn, pgx.TxOptions{BeginQuery: begin}, func(tx pgx.Tx) error { return do(ctx, tx) })
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		t.timeouts++
 		return fmt.Errorf("%w within %v", errSilent, patience)
@@ -146,13 +147,13 @@ type refusal struct{ error }
 // connection exception, transaction rollback, insufficient resources and operator intervention.
 // A server that has become read-only is one that a failover has left behind.
 func (t *Table) judge(err error) error {
-	const readOnly = "25006"
+	const readOnly, idleTooLong = "25006", "25P03"
 	if _, final := errors.AsType[refusal](err); final {
 		return err
 	}
 	said, byServer := errors.AsType[*pgconn.PgError](err)
 	err = fmt.Errorf("PostgreSQL: %w", err)
-	if t.connected && (!byServer || said.Code == readOnly || slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2])) {
+	if t.connected && (!byServer || said.Code == readOnly || said.Code == idleTooLong || slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2])) {
 		return Passing{err}
 	}
 	return err
