@@ -54,6 +54,9 @@ confirmed writes and whole objects MAY BE MISSING. It has no tokens, and no endp
 			if len(lost.Shelves) > 0 || lost.NameCount > 0 {
 				fmt.Fprintf(w, "LOST: %d names that were in use have no copy. Shelves without any replica: %v. Their other objects are in no list.\n", lost.NameCount, lost.Shelves)
 			}
+			if len(lost.Outdated) > 0 {
+				fmt.Fprintf(w, "OUTDATED: shelves %v are only in folders that stopped before the others. Keys that were created since may be missing, and in no list.\n", lost.Outdated)
+			}
 			if lost.BlankBuckets > 0 {
 				fmt.Fprintf(w, "LOST: %d name buckets have no copy. Keys of any age may be missing, and in no list.\n", lost.BlankBuckets)
 			}

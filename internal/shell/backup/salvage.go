@@ -26,6 +26,8 @@ type ReadFolder func(dir string) (*atlas.Atlas, []replica.Saved, error)
 type Losses struct {
 	// Shelves have no replica in any of the folders.
 	Shelves []object.ShelfID `json:"shelves"`
+	// Outdated shelves have replicas only in folders that stopped while the cluster went on. Names that they created since may be in no list.
+	Outdated []object.ShelfID `json:"outdated_shelves"`
 	// Names were in use, and have no copy. Those whose bucket is lost too are in no list.
 	Names     []object.Key `json:"names"`
 	NameCount int          `json:"name_count"`
@@ -39,6 +41,8 @@ type salvage struct {
 	newest *atlas.Atlas
 	best   map[object.ShelfID]*backup.Remnant
 	erased *erasedCopies
+	// keptUntil has, for each shelf, the newest atlas of any folder with a replica of it.
+	keptUntil map[object.ShelfID]atlas.Version
 }
 
 // Salvage makes a backup of what some proxies' folders have, for a cluster that has lost most of its roll.
@@ -53,7 +57,7 @@ func Salvage(ctx context.Context, dirs []string, read ReadFolder, dest Store) (*
 		return nil, nil, err
 	}
 	defer spool.close()
-	s := &salvage{spool: spool, best: map[object.ShelfID]*backup.Remnant{}}
+	s := &salvage{spool: spool, best: map[object.ShelfID]*backup.Remnant{}, keptUntil: map[object.ShelfID]atlas.Version{}}
 	if s.erased, err = readErasures(dirs); err != nil {
 		return nil, nil, err
 	}
@@ -88,6 +92,7 @@ func (s *salvage) add(dir string, a *atlas.Atlas, replicas []replica.Saved) erro
 		if id == 0 || saved.Snapshot == nil {
 			continue
 		}
+		s.keptUntil[id] = max(s.keptUntil[id], a.Version)
 		if best := s.best[id]; best != nil && !backup.LogOf(saved).Outranks(best.Log) {
 			continue
 		}
@@ -126,11 +131,15 @@ func (s *salvage) spoolPart(part *backup.Part, see func(*backup.Entry)) (pages [
 }
 
 func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, error) {
-	a, losses := s.newest, &Losses{Shelves: []object.ShelfID{}, Names: []object.Key{}}
+	a, losses := s.newest, &Losses{Shelves: []object.ShelfID{}, Outdated: []object.ShelfID{}, Names: []object.Key{}}
 	for i := range a.Shelves {
 		shelf := &a.Shelves[i]
-		if inUse := shelf.State != atlas.Creating && !shelf.Ended() || shelf.Recovering(); inUse && s.best[shelf.ID] == nil {
+		switch inUse := shelf.State != atlas.Creating && !shelf.Ended() || shelf.Recovering(); {
+		case !inUse:
+		case s.best[shelf.ID] == nil:
 			losses.Shelves = append(losses.Shelves, shelf.ID)
+		case s.keptUntil[shelf.ID] < a.Version:
+			losses.Outdated = append(losses.Outdated, shelf.ID)
 		}
 	}
 	var remnants []*backup.Remnant

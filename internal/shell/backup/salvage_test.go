@@ -3,6 +3,7 @@ package backup
 import (
 	"encoding/json"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -141,6 +142,30 @@ func TestAStubThatProvesNothingHidesNoLossFromASalvage(t *testing.T) {
 		must(t, err)
 		if losses.NameCount != 1 || losses.Names[0] != key {
 			t.Errorf("beside %s, the losses are %+v", name, losses)
+		}
+	}
+}
+
+// Bug 1442. Shelf 1 is only in the folder that stopped early. Shelf 2 is in both, and has been idle since.
+func TestAFolderThatStoppedEarlyHidesNoLossFromASalvage(t *testing.T) {
+	read := func(dir string) (*atlas.Atlas, []replica.Saved, error) {
+		a := &atlas.Atlas{
+			Version: 9, Format: format.At(2), Proxies: []atlas.Proxy{{ID: 1}},
+			Shelves: []atlas.Shelf{{ID: 1, State: atlas.Open}, {ID: 2, State: atlas.Open}, {ID: 3, State: atlas.Open}},
+		}
+		if dir == "late" {
+			return a, []replica.Saved{replicaWith(2, 1, nil)}, nil
+		}
+		a.Version = 5
+		return a, []replica.Saved{replicaWith(1, 1, nil), replicaWith(2, 1, nil)}, nil
+	}
+	for _, dirs := range [][]string{{"early", "late"}, {"late", "early"}} {
+		dest, err := Open(t.TempDir())
+		must(t, err)
+		_, losses, err := Salvage(t.Context(), dirs, read, dest)
+		must(t, err)
+		if !slices.Equal(losses.Outdated, []object.ShelfID{1}) || !slices.Equal(losses.Shelves, []object.ShelfID{3}) {
+			t.Errorf("of %v, the losses are %+v", dirs, losses)
 		}
 	}
 }
