@@ -27,7 +27,7 @@ func (farShelf) Atlas() *atlas.Atlas {
 
 // quietService reads a feed in which nothing happens, from a keeper that is a round trip away.
 func quietService() *Service {
-	return &Service{room: newRoom(), Config: Config{
+	return &Service{room: newRoom(), Store: new(changefeed.Store), Config: Config{
 		Erasures: masked{},
 		Self:     1, Proxy: farShelf{}, Now: func() object.Millis { return object.Millis(time.Now().UnixMilli()) },
 		Ask: func(context.Context, object.ProxyID, []byte) ([]byte, error) {
