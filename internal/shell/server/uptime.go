@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/statefile"
 )
@@ -36,11 +37,11 @@ func readUptime(path, boot string, mono time.Duration) *uptime {
 	return u
 }
 
-// note takes the time of a new atlas. Only one goroutine may call it.
-func (u *uptime) note(past object.Millis, mono time.Duration) {
-	mark := uptimeMark{u.saved.Boot, past - object.Millis(mono.Milliseconds())}
+// note takes the time of a new atlas, unless that has no shelves, and so may have it from one wrong clock. Only one goroutine may call it.
+func (u *uptime) note(a *atlas.Atlas, mono time.Duration) {
+	mark := uptimeMark{u.saved.Boot, a.Past - object.Millis(mono.Milliseconds())}
 	off := mark.PastAtBoot - u.saved.PastAtBoot
-	if past <= u.atStart || max(off, -off) <= uptimeSlack {
+	if len(a.Shelves) == 0 || a.Past <= u.atStart || max(off, -off) <= uptimeSlack {
 		return
 	}
 	if err := statefile.Write(u.path, mark); err == nil { // or the next atlas tries again
