@@ -1,13 +1,30 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/watch"
 )
+
+// lastVersion is 0 if the proxy cannot tell it.
+func lastVersion(c *Cluster, at string, key object.Key) object.Version {
+	return await(c, func(done func(object.Version)) {
+		c.Machine(at).process.accept(input{call: func(core *node.Node) {
+			core.LastVersion(key, Timeout, func(last object.Version, known bool) {
+				if !known {
+					last = 0
+				}
+				done(last)
+			})
+		}})
+	})
+}
 
 func TestAnAbsentKeysLastVersionLiesBetweenItsValues(t *testing.T) {
 	t.Parallel()
@@ -20,14 +37,30 @@ func TestAnAbsentKeysLastVersionLiesBetweenItsValues(t *testing.T) {
 		before := s.put("osaka-1", "k", "1")
 		s.put("osaka-1", "k", "")
 		s.Advance(absence)
-		last := await(c, func(done func(object.Version)) {
-			c.Machine("seoul-1").process.accept(input{call: func(core *node.Node) {
-				core.LastVersion("k", Timeout, func(last object.Version, _ bool) { done(last) })
-			}})
-		})
+		last := lastVersion(c, "seoul-1", "k")
 		after := s.put("osaka-1", "k", "2")
 		s.require(before < last && last < after, "between %d and %d it is %d", before, after, last)
 	}
+}
+
+func TestAProxyWithoutRoomForWatchesTellsAKeysLastVersion(t *testing.T) {
+	t.Parallel()
+	c, err := Start(Options{Seed: 1, Regions: 3, Proxies: 2, Settings: atlas.DefaultSettings()})
+	s := &lostShelf{Cluster: c, t: t}
+	s.require(err == nil, "%v", err)
+	value := `"` + strings.Repeat("x", object.MaxValueBytes-2) + `"`
+	var keys []object.Key
+	for i := range watch.MaxValueBytes / object.MaxValueBytes {
+		keys = append(keys, object.Key(fmt.Sprintf("k%d@osaka", i)))
+	}
+	c.Machine("osaka-1").Watch(keys...)
+	for _, key := range keys {
+		s.put("osaka-1", key, value)
+	}
+	want := s.put("osaka-1", "other@osaka", value)
+	s.Advance(time.Second)
+	got := lastVersion(c, "osaka-1", "other@osaka")
+	s.require(got == want, "it tells %d for %d", got, want)
 }
 
 func TestARecoveryRevivesNoValueThatIsBeingErased(t *testing.T) {
