@@ -528,3 +528,7 @@ A tester who had not made the change read each of these.
 | `TestTheCrewAnswersAsTheServerDoes` | A connection's first request takes a new way | as strict: all four ways are compared |
 | `TestLongRequestsThatNeverEndKeepNoWatchOut` | Another probe | one of its three checks can no longer fail |
 | The stories of held plans | The better log's value must win | stricter, but version 2 has lost one case |
+| `TestAnOldDiskBringsBackNoValueWhoseDeleteFeedsHadDropped` | It runs `fletch erase` on real processes, where it had erased through version 0 itself | as strict for this release's command. That of 4fe11fcb still erases through 0, so the former test is back, for [bug 1545](bug-1545-an-old-command-erases-through-no-version.md) |
+| `TestAStopOfAllProxiesCountsTowardAFeedsKeep` | It tells one proxy how long it was stopped. A short stop under fast clocks must drop nothing | stricter, but no test shows that the server hands its file's time to the core |
+| `TestARecordThatItsFeedHasDroppedIsOwedNoLonger` | Keepers reply, at version 3. The record must be owed until it expires | stricter, but only for version 3 |
+| `TestTheLedgerAndTheQuestionsKeepTheirForm` | A reply has `clear_of` | as strict |

@@ -6,6 +6,8 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // pageOf carries out a read among three keepers, of which the second leads.
@@ -69,5 +71,28 @@ func TestAStartWhileNoKeeperAnswersBringsNoEarlierChanges(t *testing.T) {
 		if !slices.Equal(dates, []object.Millis{5, 6, 7}) {
 			t.Errorf("since %d it gets the changes of %v", since, dates)
 		}
+	}
+}
+
+func TestAStartWhileNoKeeperAnswersHidesNoChangeThatSlowClocksDate(t *testing.T) {
+	page := pageOf(t, [3]uint64{1, 1, 1}, func(r Reader) *Read {
+		r.Atlas.Format.InUse, r.Past = atlas.FeedDatesSince, 1e12+shelf.SlowClocks
+		return r.Read(r.Seek(Filter{}, Now).Page().Cursor)
+	})
+	if len(page.Records) == 0 {
+		t.Error("it misses a change that may have been made after its start")
+	}
+}
+
+func TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges(t *testing.T) {
+	if knownbug.Fails(t, 1543, "it has missed nothing") {
+		return
+	}
+	page := pageOfSpans(t, [3]Span{{2, 8}, {2, 8}, {2, 8}}, func(r Reader) *Read {
+		r.Atlas.Format.InUse = atlas.FeedDatesSince
+		return r.Read(r.Seek(Filter{}, 1e12+5).Page().Cursor)
+	})
+	if len(page.Gaps) > 0 {
+		t.Errorf("it has missed nothing, and gets the gaps %v", page.Gaps)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 // The times from which a consumer gets all that is kept, and only what is yet to come.
@@ -14,8 +15,8 @@ const (
 	Now    object.Millis = math.MaxInt64
 )
 
-// datedBeforePast is how long before Reader.Past a later change may be dated, since shelves' clocks differ.
-const datedBeforePast object.Millis = 2000
+// datedBeforePast is how long before Reader.Past a later change may be dated. Its shelf's clocks may be slow, and its holder's past a little behind.
+const datedBeforePast = shelf.SlowClocks + 2000
 
 // Seek begins a consumer's first page, which has no records. Its cursor is before the changes that are dated at or after some time.
 func (reader Reader) Seek(filter Filter, since object.Millis) *Read {

@@ -30,15 +30,12 @@ func (x *runner) overfeeds(objects []*object.Object, puts []object.Put) bool {
 	return x.Leader.FeedsFull && slices.ContainsFunc(puts, func(put object.Put) bool { return x.Leader.Draft.Feeding.Has(objects[put.Key].Key) })
 }
 
-// slowClocks is how far the clocks may be behind a time that has surely come, and still date a change. An earlier date would end its life early.
-const slowClocks object.Millis = 10_000
-
 func (x *runner) publication(asked, op *object.Operation) shelf.Publication {
 	p := shelf.Publication{ID: asked.ID, At: x.Leader.Time()}
 	if p.At == 0 {
 		p.At = x.Env.WallAtZero + object.Millis(x.Env.Now.Milliseconds())
 	}
-	if past := max(x.Env.Past(), x.Env.PastWithStop()); p.At < past-slowClocks {
+	if past := max(x.Env.Past(), x.Env.PastWithStop()); p.At < past-shelf.SlowClocks {
 		p.At = past
 	}
 	if asked.RunsFollowUp() {

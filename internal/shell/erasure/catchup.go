@@ -127,16 +127,16 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 		}
 	}
 	l := s.ledger.Load()
-	var underWay, doubtful changefeed.Mask
-	mask := l.mask
+	mask, doubtful := l.mask, changefeed.Mask{}
+	begun := s.Proxy.Atlas().Erasures // the keepers may have yet to rewrite their files, and never rewrite a cut
 	if cut := page.Cursor.Snapshot; page.Snapshot {
 		if cut.Cut < l.Forgotten {
 			return changefeed.ErrExpired
 		}
 		mask, doubtful = l.maskOfCut(cut.Cut), l.doubtfulInCut(cut.Cut)
-	} else {
-		underWay = changefeed.NewMask(s.Proxy.Atlas().Erasures) // the keepers may have yet to rewrite their files
+		begun = slices.DeleteFunc(slices.Clone(begun), func(e atlas.Erasure) bool { return e.ID < cut.Cut })
 	}
+	underWay := changefeed.NewMask(begun)
 	for i, records := range page.Records {
 		page.Records[i] = mask.Apply(underWay.Apply(records))
 		if !bytes.Equal(doubtful.Apply(page.Records[i]), page.Records[i]) {

@@ -377,3 +377,29 @@ func TestAnErasureHidesItsChangesFromItsBeginning(t *testing.T) {
 		t.Errorf("the page has the value, or fails with %v", err)
 	}
 }
+
+func TestAnErasureHidesItsObjectsInEarlierSnapshotsFromItsBeginning(t *testing.T) {
+	c := newCluster(t)
+	id := c.begin("k")
+	for cut, want := range map[atlas.Version]bool{id - 1: false, id: false, id + 1: true} {
+		record, _ := (&changefeed.Record{Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
+		page := &changefeed.Page{Snapshot: true, Records: [][]byte{record}, Cursor: &changefeed.Cursor{Snapshot: &changefeed.Snapshot{Cut: cut}}}
+		err := c.proxies[0].service.MaskPage(t.Context(), page)
+		if got := bytes.Contains(page.Records[0], []byte(secret)); got != want || err != nil {
+			t.Errorf("during erasure %d, whether cut %d has the value is %v, with %v", id, cut, got, err)
+		}
+	}
+}
+
+func TestAnOldDiskBringsBackNoValueThatWasErasedThroughNoVersion(t *testing.T) {
+	if knownbug.Fails(t, 1545, "still has the value") {
+		return
+	}
+	c := newCluster(t)
+	record, _ := (&changefeed.Record{At: c.now - day, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
+	c.through = 0
+	c.erase("k")
+	if bytes.Contains(c.proxies[0].service.Mask(record), []byte(secret)) {
+		t.Error("a change from a day before the erasure still has the value")
+	}
+}
