@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 )
 
@@ -27,6 +28,16 @@ func TestTextThatIsNotUTF8IsNeverRewritten(t *testing.T) {
 		}
 		if _, err := c.Put(t.Context(), "k", value); OutcomeOf(err) != Refused {
 			t.Errorf("a put of %#v ends with %v", value, err)
+		}
+	}
+	_, erasure := c.BeginErasure(t.Context(), bad, 1)
+	_, feed := c.PutFeed(t.Context(), Feed{Name: "f", Prefix: bad})
+	_, endpoint := c.PutEndpoint(t.Context(), Endpoint{Name: "e", URL: bad})
+	_, whole := c.fetchPage(t.Context(), "f", FeedRead{FeedStart: FeedStart{Prefix: bad}})
+	_, page := whole()
+	for _, err := range []error{erasure, feed, endpoint, page} {
+		if err == nil || !strings.Contains(err.Error(), "UTF-8") {
+			t.Errorf("a command ends with %v", err)
 		}
 	}
 	good := struct {

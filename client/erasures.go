@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"net/url"
 )
@@ -34,7 +33,10 @@ type ProxyErasures struct {
 // BeginErasure is for a key that has been deleted. In feeds it erases the values up to a version, which should
 // be that of the delete, as a feed or ErasuresFor tells it. `fletch erase` does all of that.
 func (c *Client) BeginErasure(ctx context.Context, key string, throughVersion uint64) (e Erasure, err error) {
-	body, _ := json.Marshal(Erasure{Key: key, ThroughVersion: throughVersion}) // only strings and numbers
+	body, err := encode(Erasure{Key: key, ThroughVersion: throughVersion})
+	if err != nil {
+		return Erasure{}, failure(Refused, err)
+	}
 	err = c.do(ctx, &request{method: http.MethodPost, path: "/v1/erasures", body: body, serial: true}, &e)
 	return e, err
 }

@@ -119,8 +119,11 @@ func feedPath(name string) string { return "/v1/feeds/" + url.PathEscape(name) }
 func (c *Client) PutFeed(ctx context.Context, f Feed) (Feed, error) {
 	path := feedPath(f.Name)
 	f.Name = ""
-	body, _ := json.Marshal(f) // only strings and numbers
-	err := c.do(ctx, &request{method: http.MethodPut, path: path, body: body, serial: true}, &f)
+	body, err := encode(f)
+	if err != nil {
+		return Feed{}, failure(Refused, err)
+	}
+	err = c.do(ctx, &request{method: http.MethodPut, path: path, body: body, serial: true}, &f)
 	return f, err
 }
 
@@ -148,9 +151,12 @@ func (c *Client) fetchPage(ctx context.Context, name string, read FeedRead) (cur
 	if read.Cursor != "" {
 		read.FeedStart = FeedStart{}
 	}
-	body, _ := json.Marshal(read) // only strings and numbers
+	body, err := encode(read)
+	if err != nil {
+		return "", func() (FeedPage, error) { return FeedPage{}, failure(Refused, err) }
+	}
 	var text []byte
-	err := c.haulAnswer(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, (*verbatim)(&text))
+	err = c.haulAnswer(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, (*verbatim)(&text))
 	whole = sync.OnceValues(func() (page FeedPage, _ error) {
 		if err != nil {
 			return page, err

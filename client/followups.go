@@ -154,9 +154,12 @@ func (c *Client) DropFollowUps(ctx context.Context, state FollowUpState, target 
 // PutEndpoint registers or changes an endpoint, and returns it with its secret. Without a secret, a new
 // endpoint gets one and an old one keeps its own. A secret that is replaced signs too for another day.
 func (c *Client) PutEndpoint(ctx context.Context, e Endpoint) (Endpoint, error) {
-	body, _ := json.Marshal(Endpoint{URL: e.URL, CA: e.CA, Secret: e.Secret}) // only strings
+	body, err := encode(Endpoint{URL: e.URL, CA: e.CA, Secret: e.Secret})
+	if err != nil {
+		return Endpoint{}, failure(Refused, err)
+	}
 	var registered Endpoint
-	err := c.do(ctx, &request{method: http.MethodPut, path: "/v1/endpoints/" + url.PathEscape(e.Name), body: body, serial: true}, &registered)
+	err = c.do(ctx, &request{method: http.MethodPut, path: "/v1/endpoints/" + url.PathEscape(e.Name), body: body, serial: true}, &registered)
 	return registered, err
 }
 

@@ -8,7 +8,7 @@ Found by: a test of building an application from the manual
 
 **Cause.** `encoding/json` replaces bad bytes, so the proxy never saw them.
 
-**Fix.** If the encoder has written that escape, the client looks through the value for a bad string, and refuses the write. So it does for a token's and an issuer's settings.
+**Fix.** If the encoder has written that escape, the client looks through the value for a bad string, and refuses the write. So it does for tokens, issuers, endpoints, feeds and erasures.
 The escape alone proves nothing, since a `json.RawMessage` that was read from the cluster may have it. Another JSON library would have changed how users' types are written.
 
 **Test.** `TestTextThatIsNotUTF8IsNeverRewritten`.
