@@ -17,3 +17,16 @@ bin/fletch-lab run workloads/peak.json --regions 10 --proxies 2 --scale 0.05 --s
 The host took a tenth of the machine's time in the first run with the fixes.
 
 **What it shows.** The median is about 0.3 ms longer, which fits one more sync. Nothing else differs by more than the runs do. No fix was timed alone. Nor was a full cluster, a slow disk, a feed, or 400 shelves, whose table of marks is twenty times as large.
+
+## Second witnesses and second syncs
+Two later fixes are on every write's path too: the wait for a witness outside the shelf (bug 1460), and the sync of `store/synced` (1194). The same command ran on 26 cores, while the other six played `rough-day`.
+
+| | Before them | With them |
+|---|---|---|
+| A checkout's median, ms | 23.7, 23.5, 23.8 | 51.3, 53.5, 51.2 |
+| Its p99, ms | 179, 177, 175 | 183, 188, 184 |
+| Processor time for an operation, µs | 819, 778, 809 | 948, 967, 945 |
+
+**The median has more than doubled.** With two proxies in a region both vote, so the witness is abroad. The simulator says that a third proxy removes that wait, but no real run has shown it. We kept the fix, since the bug lost confirmed writes without a sign.
+
+Both builds answered all of `rough-day` there. On cores that other work kept full, the new build fell to almost no answers within seconds, in both of two runs. The old one was not run like that.
