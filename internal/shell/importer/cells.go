@@ -55,6 +55,8 @@ func (c *Cells) appendCell(b []byte, column, cell string) (_ []byte, err error) 
 		value := jsontext.Value(cell)
 		if value.Compact() != nil {
 			err = errors.New("is not JSON")
+		} else if !value.IsValid() {
+			err = errors.New("repeats a name in an object, or has half of a character")
 		}
 		cell = string(value)
 	}
@@ -64,8 +66,8 @@ func (c *Cells) appendCell(b []byte, column, cell string) (_ []byte, err error) 
 var (
 	// These have a sign, the whole part, perhaps in groups, the fraction and the exponent.
 	numberForms = map[string]*regexp.Regexp{
-		".": regexp.MustCompile(`^([-+−]?)(\d*|[1-9]\d{0,2}(?:[,'’\p{Zs}]\d{3})+)(?:\.(\d+))?([eE][-+]?\d+)?$`),
-		",": regexp.MustCompile(`^([-+−]?)(\d*|[1-9]\d{0,2}(?:[.'’\p{Zs}]\d{3})+)(?:,(\d+))?([eE][-+]?\d+)?$`),
+		".": regexp.MustCompile(`^([-+−]?)(\d*|[1-9]\d{0,2}(?:(?:,\d{3})+|(?:['’\p{Zs}]\d{3})+))(?:\.(\d+))?([eE][-+]?\d+)?$`),
+		",": regexp.MustCompile(`^([-+−]?)(\d*|[1-9]\d{0,2}(?:(?:\.\d{3})+|(?:['’\p{Zs}]\d{3})+))(?:,(\d+))?([eE][-+]?\d+)?$`),
 	}
 	notDigits = regexp.MustCompile(`\D`)
 )

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,8 +50,17 @@ type Counts struct {
 // ErrBadRows says that nothing was written because of them.
 var ErrBadRows = errors.New("nothing is imported, because of the bad rows")
 
+var errChanged = errors.New("the file has changed since it was checked, or cannot be read twice")
+
 // Run checks the file, and then writes it. Its counts include those of the runs that it goes on from.
 func (im *Import) Run(ctx context.Context) (Counts, error) {
+	if im.StateFile != "" && !im.DryRun {
+		unlock, err := lockState(im.StateFile)
+		if err != nil {
+			return Counts{}, err
+		}
+		defer unlock()
+	}
 	counts, err := im.run(ctx)
 	if err == nil {
 		return counts, im.state.remove()
@@ -72,7 +82,7 @@ func (im *Import) run(ctx context.Context) (_ Counts, err error) {
 	if rows.bad > 0 && !im.SkipBad && !im.DryRun {
 		return Counts{Bad: rows.bad}, ErrBadRows
 	}
-	im.total, im.state = rows.good, &state{}
+	im.total, im.state = len(rows.sums), &state{}
 	if !im.DryRun {
 		if im.state, err = resume(ctx, im.Cluster, im.StateFile, fmt.Sprintf("%x %v", rows.digest.Sum64(), im.Replace)); err != nil {
 			return Counts{}, err
@@ -90,12 +100,16 @@ func (im *Import) send(ctx context.Context, rows *survey) error {
 	}
 	writers, ctx := errgroup.WithContext(ctx)
 	underWay := newWindow(im.Parallel)
-	count, skipped := 0, im.state.Done
+	count, earlier := 0, state{Reached: im.state.Reached, Unfinished: slices.Clone(im.state.Unfinished)}
 	err := im.Each(func(row Row) error {
 		if row.Problem != nil || rows.refusals[region(row.Key)] != nil {
 			return nil
 		}
-		if count++; count <= skipped {
+		count++
+		if !rows.has(count, row) {
+			return errChanged
+		}
+		if earlier.ended(count) {
 			return nil
 		}
 		number, leave := count, underWay.enter()
@@ -110,7 +124,7 @@ func (im *Import) send(ctx context.Context, rows *survey) error {
 		return failed
 	}
 	if err == nil && count != im.total {
-		return errors.New("the file has changed since it was checked, or cannot be read twice")
+		return errChanged
 	}
 	return err
 }
@@ -127,7 +141,7 @@ func (im *Import) importRow(ctx context.Context, number int, row Row) error {
 		im.Report(row)
 	}
 	err = im.state.finish(number, result)
-	im.Progress(im.state.Done, im.total)
+	im.Progress(im.state.Reached-len(im.state.Unfinished), im.total)
 	return err
 }
 

@@ -142,3 +142,24 @@ func TestBytesThatTheNamedEncodingLacksMakeABadRow(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWouldBeMisreadIsNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		"ID,Summer,n,j\nid,price,n,j\n7,1,1,1": "line 2 looks like a header",
+		"id,n,j\nn,id,j\n2,3,1":                "line 2 looks like a header",
+		"id,n,j\nid,n,j,\n2,1,1,":              `2 {"id":"2"`,
+		"id,n,j\nID,1,1":                       `ID {"id":"ID"`,
+		"id;n;j\n1;1.234 567;1":                `line 2: n is "1.234 567", which is not a number`,
+		"id;n;j\n1;1 234 567,5;1":              `1 {"id":"1","n":1234567.5`,
+		"id,n,j\n1,1," + `"""\ud83d"""`:        "line 2: j is ",
+		"id,n,j\n1,1," + `"{""a"":1,""a"":2}"`: "line 2: j is ",
+	} {
+		s := Source{Path: filepath.Join(t.TempDir(), "rows.csv"), Key: "{id}", Cells: Cells{Types: map[string]string{"n": "number", "j": "json"}}}
+		if err := os.WriteFile(s.Path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := describe(s); !strings.HasPrefix(got, want) {
+			t.Errorf("%q gives\n%s", text, got)
+		}
+	}
+}

@@ -4,25 +4,28 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/shell/statefile"
 )
 
-// state is how far an import has come. Rows end in any order, so it counts only those up to the first that has not.
+// state is how far an import has come. Rows begin in order, and end in any. They are numbered from 1.
 type state struct {
 	// Job stands for the rows and what is to be done with them.
-	Job  string `json:"job"`
-	Done int    `json:"done"`
+	Job string `json:"job"`
+	// All rows up to Done have ended, and those up to Reached but for the Unfinished. These are in order, and were all under way at once.
+	Done       int   `json:"done"`
+	Reached    int   `json:"reached"`
+	Unfinished []int `json:"unfinished,omitempty"`
 	Counts
 	// Cluster is the ID of the one that has had these rows.
 	Cluster string `json:"cluster,omitempty"`
 	// Last stands in for that where this file or the proxy is of 4fe11fcb, which has no such IDs.
 	Last witness `json:"last"`
 
-	path    string         // "" if it is not saved
-	ahead   map[int]result // by the row's number, from 1
+	path    string // "" if it is not saved
 	savedAt time.Time
 }
 
@@ -45,8 +48,9 @@ func resume(ctx context.Context, c *client.Client, path, job string) (*state, er
 	if s.Job != job {
 		return nil, fmt.Errorf("%s is from an import of other rows, or with other flags: delete it to start from the first row", path)
 	}
+	s.Reached = max(s.Reached, s.Done) // 4fe11fcb saved only Done
 	cluster, err := whenThereIsRoom(ctx, func() (string, error) { return c.ClusterID(ctx) })
-	if err == nil && s.Done > 0 {
+	if err == nil && s.Reached > 0 {
 		err = s.checkCluster(ctx, c, cluster)
 	}
 	if err != nil {
@@ -71,17 +75,23 @@ func (s *state) checkCluster(ctx context.Context, c *client.Client, cluster stri
 	return err
 }
 
+func (s *state) ended(number int) bool {
+	_, unfinished := slices.BinarySearch(s.Unfinished, number)
+	return number <= s.Reached && !unfinished
+}
+
 func (s *state) finish(number int, r result) error {
-	if s.ahead == nil {
-		s.ahead = map[int]result{}
+	for ; s.Reached < number; s.Reached++ {
+		s.Unfinished = append(s.Unfinished, s.Reached+1)
 	}
-	s.ahead[number] = r
-	for next, ended := s.ahead[s.Done+1]; ended; next, ended = s.ahead[s.Done+1] {
-		s.Done++
-		delete(s.ahead, s.Done)
-		s.Counts = Counts{s.Created + next.Created, s.Replaced + next.Replaced, s.Same + next.Same, s.Kept + next.Kept, s.Bad}
-		s.Last = next.witness
+	at, _ := slices.BinarySearch(s.Unfinished, number)
+	s.Unfinished = slices.Delete(s.Unfinished, at, at+1)
+	s.Done = s.Reached
+	if len(s.Unfinished) > 0 {
+		s.Done = s.Unfinished[0] - 1
 	}
+	s.Counts = Counts{s.Created + r.Created, s.Replaced + r.Replaced, s.Same + r.Same, s.Kept + r.Kept, s.Bad}
+	s.Last = r.witness
 	if time.Since(s.savedAt) < time.Second {
 		return nil
 	}

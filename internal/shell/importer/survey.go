@@ -13,11 +13,19 @@ import (
 
 // survey is the first pass over a file.
 type survey struct {
-	cluster   *client.Client
-	good, bad int
-	digest    xxhash.Digest // of the good rows
+	cluster *client.Client
+	bad     int
+	sums    []uint64      // one for each good row
+	digest  xxhash.Digest // of the good rows
 	// refusals has, for each region that a key has named, why the cluster takes no such key, or nil.
 	refusals map[string]error
+}
+
+func (row Row) sum() uint64 { return xxhash.Sum64String(row.Key)*31 + xxhash.Sum64(row.Value) }
+
+// has reports whether a row is the good one with some number, from 1.
+func (s *survey) has(number int, row Row) bool {
+	return number <= len(s.sums) && s.sums[number-1] == row.sum()
 }
 
 func region(key string) string {
@@ -45,7 +53,7 @@ func (s *survey) add(ctx context.Context, row Row, report func(Row)) error {
 		report(row)
 		return ctx.Err()
 	}
-	s.good++
+	s.sums = append(s.sums, row.sum())
 	_, _ = s.digest.WriteString(row.Key) // it never fails
 	_, _ = s.digest.Write(row.Value)
 	return ctx.Err()

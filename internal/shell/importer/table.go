@@ -33,8 +33,9 @@ type table struct {
 	*Source
 	separator  rune
 	headerLine int
-	// columns has "" for one without a name.
-	columns []string
+	// header has the file's spellings, and columns the user's. Both have "" for one without a name.
+	header, columns []string
+	keyColumns      []int
 }
 
 func (s *Source) readTable(text *bufio.Reader, do func(Row) error) error {
@@ -65,6 +66,10 @@ func (s *Source) readTable(text *bufio.Reader, do func(Row) error) error {
 				"if it is part of the text, double it and put quotes around its cell, or else save the file with commas", line+t.headerLine-1)
 		} else if cells = trimmed(cells); t.isFiller(cells) {
 			continue
+		} else if t.isOtherHeader(cells) {
+			line, _ := records.FieldPos(0)
+			return fmt.Errorf("line %d looks like a header, and has other columns than line %d: remove a title, or import each table by itself. "+
+				"If it is a row, rename the key's columns", line+t.headerLine-1, t.headerLine)
 		} else {
 			row.Line, _ = records.FieldPos(0)
 			row.Key, row.Value, row.Problem = t.parse(cells)
@@ -158,8 +163,12 @@ func (s *Source) headerWith(head []byte, separator rune, fields []string) *table
 	for line := 1; len(head) > 0 && line <= 100; line++ {
 		cells, _ := newCSV(bytes.NewReader(head), separator).Read() // what is malformed is no header
 		cells = trimmed(cells)
-		if !slices.ContainsFunc(fields, func(name string) bool { return columnNamed(cells, name) < 0 }) {
-			return &table{s, separator, line, cells}
+		var keyColumns []int
+		for _, name := range fields {
+			keyColumns = append(keyColumns, columnNamed(cells, name))
+		}
+		if !slices.Contains(keyColumns, -1) {
+			return &table{s, separator, line, cells, slices.Clone(cells), keyColumns}
 		}
 		_, head, _ = bytes.Cut(head, []byte("\n"))
 	}
@@ -188,7 +197,23 @@ func (t *table) nameColumns(names []string) error {
 
 // isFiller reports whether a row is empty, or is the header, which joined files and printed pages repeat.
 func (t *table) isFiller(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) || slices.EqualFunc(cells, t.columns, sameName)
+	cells = withoutEmptyEnd(cells)
+	return len(cells) == 0 || slices.EqualFunc(cells, withoutEmptyEnd(t.columns), sameName)
+}
+
+func withoutEmptyEnd(cells []string) []string {
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}
+
+// isOtherHeader reports whether a row has all the columns' names, or those of the key in their places. The rows after it would get wrong fields.
+// Spelling counts here, since "ID" is a country.
+func (t *table) isOtherHeader(cells []string) bool {
+	lacks := func(name string) bool { return name != "" && !slices.Contains(cells, name) }
+	differs := func(i int) bool { return i >= len(cells) || cells[i] != t.header[i] && cells[i] != t.columns[i] }
+	return !slices.ContainsFunc(t.header, lacks) || !slices.ContainsFunc(t.keyColumns, differs)
 }
 
 var totals = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum):?$`)

@@ -1,0 +1,35 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// lockState keeps other imports from a state's file. That is replaced at each save, so the lock is on one beside it.
+func lockState(path string) (unlock func(), _ error) {
+	file, err := os.OpenFile(path+".lock", os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) || err == nil && !hasItsName(file) {
+		err = fmt.Errorf("another import is using %s: let that end, or name another --progress-file", path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() {
+		_ = os.Remove(file.Name()) // one that is left locks nobody out
+		_ = file.Close()
+	}, nil
+}
+
+// hasItsName is false if the lock's last holder has removed the file since it was opened.
+func hasItsName(file *os.File) bool {
+	opened, _ := file.Stat()
+	named, _ := os.Stat(file.Name())
+	return os.SameFile(opened, named)
+}
