@@ -125,12 +125,28 @@ func (l *Lines) markEnd() (err error) {
 	return errors.Join(err, l.file.Sync())
 }
 
-// Keep implements Destination.
-func (l *Lines) Keep(_ context.Context, step Step) (err error) {
+// Keep implements Destination. A page that fails is cut off at once, since the file may be moved away before the next start.
+func (l *Lines) Keep(_ context.Context, step Step) error {
 	if step.Cursor == l.state.Cursor {
 		return nil
 	}
-	if err := l.write(&step); err != nil {
+	if l.file == nil {
+		return l.keep(&step)
+	}
+	end, err := l.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	saved := l.state
+	if err := l.keep(&step); err != nil {
+		l.state = saved
+		return errors.Join(err, l.file.Truncate(end))
+	}
+	return nil
+}
+
+func (l *Lines) keep(step *Step) (err error) {
+	if err := l.write(step); err != nil {
 		return err
 	}
 	l.state.Cursor, l.state.InSnapshot = step.Cursor, step.Snapshot

@@ -65,3 +65,22 @@ func TestAFileIsKnownByTheLinesBeforeItsCursor(t *testing.T) {
 		t.Error("it cuts the file of another follower, which begins like its own")
 	}
 }
+
+func TestAPageWhoseCursorIsNotSavedLeavesTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "orders.jsonl")
+	lines, err := ToFile(path, path+".cursor", "the test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = lines.Close() }()
+	keep := func(key string) error {
+		return lines.Keep(t.Context(), Step{FeedPage: client.FeedPage{Cursor: key, Changes: []client.FeedChange{{Key: key}}}})
+	}
+	if err := errors.Join(keep("a"), os.Remove(path+".cursor"), os.Mkdir(path+".cursor", 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	err = keep("b")
+	if text, _ := os.ReadFile(path); err == nil || strings.Count(string(text), "\n") != 1 {
+		t.Errorf("it ends with %v, and leaves %s", err, text)
+	}
+}
