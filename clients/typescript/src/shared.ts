@@ -26,7 +26,7 @@ export function keysOf(tickets: { keys: string[] }[]): string[] {
 /** A stream has the ID of its carrier's ticket. */
 type Message =
   | { type: "regroup" }
-  | { type: "head"; stream: string; tickets: string[]; keys: string[]; sentAt: number; waitedMs: number }
+  | { type: "head"; stream: string; tickets: string[]; leftOut?: string[]; keys: string[]; sentAt: number; waitedMs: number }
   | { type: "bytes"; stream: string; bytes: Uint8Array };
 
 /**
@@ -135,6 +135,9 @@ export class Member {
       this.#role = { following: message.stream };
       this.#expectWordIn(carrierSilenceMs);
       this.#read(message.keys, performance.now() - Math.abs(Date.now() - message.sentAt), message.waitedMs);
+    } else if (message.leftOut?.includes(this.#ticket.id)) {
+      this.turnedDown = true;
+      this.#leave();
     } else {
       this.#begin("carrying");
     }
@@ -167,7 +170,8 @@ export class Member {
     round.throwIfAborted();
     if (head?.type !== "head") return this.#refused(head, tickets.length > 1);
     const stream = this.#ticket.id;
-    this.#post({ type: "head", stream, tickets: tickets.map((ticket) => ticket.id), keys: head.keys, sentAt: Date.now(), waitedMs: head.waitedMs });
+    const leftOut = waiting.filter((ticket) => !tickets.includes(ticket)).map((ticket) => ticket.id);
+    this.#post({ type: "head", stream, tickets: tickets.map((ticket) => ticket.id), leftOut, keys: head.keys, sentAt: Date.now(), waitedMs: head.waitedMs });
     this.#read(head.keys, head.at, head.waitedMs);
     for (let piece = await source(); piece?.type === "bytes" && !round.aborted; piece = await source()) {
       if (tickets.length > 1) this.#post({ ...piece, stream });
@@ -176,7 +180,7 @@ export class Member {
     }
   }
 
-  /** Asks for a stream, leaving out other members whose key the proxy forbids by name. Each then takes over, and is refused itself. */
+  /** Asks for a stream, leaving out other members whose key the proxy forbids by name. Each then leaves, and tries its own token. */
   async #ask(tickets: Ticket[], round: AbortSignal): Promise<{ source: Source; head: Piece | undefined; tickets: Ticket[] }> {
     const source = ownSource(this.#open, keysOf([{ keys: this.#keys }, ...tickets]), round);
     const head = await source();

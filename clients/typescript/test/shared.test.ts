@@ -139,6 +139,23 @@ describe("watches that share streams", () => {
     assert.equal(await inPage(t, script), 7);
   });
 
+  test("part if their tokens may not read each other's keys", options, async (t) => {
+    const script = `
+      const real = fetch, streams = [];
+      window.fetch = async (url, init) => {
+        const own = "key" + init.headers.get("Authorization").split(".")[2];
+        const other = new URL(url).searchParams.getAll("key").find((key) => key !== own);
+        if (other) return new Response(JSON.stringify({ outcome: "refused", code: "forbidden", detail: "not " + other }), { status: 403 });
+        streams.push({ own, signal: init.signal, at: performance.now() });
+        return real(url, init);
+      };
+      for (const n of "123") await watching(connect(), "key" + n);
+      await until(() => new Set(streams.filter(({ signal, at }) => !signal.aborted && performance.now() - at > 1000).map(({ own }) => own)).size === 3);
+      window.fetch = real;
+      return "each has a stream";`;
+    assert.equal(await inPage(t, script), "each has a stream");
+  });
+
   test("keep absent keys out of the streams of those that have none", options, async (t) => {
     const proxy = new Proxy();
     const script = `
