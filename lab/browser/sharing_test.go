@@ -1,0 +1,90 @@
+package browser
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/halden-market/fletch/internal/knownbug"
+)
+
+// sharingPage answers its own requests for streams, and lists them. Keys that begin with "absent" are.
+const sharingPage = `<link rel="icon" href="data:,"><script type="module">
+	import { Client } from "/fletch.js";
+	const streams = [];
+	window.fetch = async (url, { signal }) => {
+		signal.throwIfAborted();
+		const query = new URL(url).searchParams, began = Date.now();
+		const keys = [...query.getAll("key"), ...query.getAll("keys").flatMap((group) => group.slice(1, -1).split(","))];
+		streams.push({ keys, signal });
+		return new Response(new ReadableStream({ start(body) {
+			const send = (block) => body.enqueue(new TextEncoder().encode(block + "\n\n"));
+			send(keys.map((key) => "event: object\ndata: " + JSON.stringify({ key, version: key.startsWith("absent") ? 0 : 1 })).join("\n\n"));
+			const timer = setInterval(() => send(": " + (Date.now() - began)), 200);
+			signal.addEventListener("abort", () => (clearInterval(timer), body.close()));
+		} }));
+	};
+	const client = new Client({ urls: [location.origin], token: "a token" });
+	const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+	const watching = (name, count) => new Promise(async (resolve) => {
+		for await (const event of client.watch(Array.from({ length: count }, (_, i) => name + "-" + i))) if (event.type == "object") resolve();
+	});
+	window.counted = await (async () => { %s })();
+</script>`
+
+// countInPage returns the number that a script returns.
+func countInPage(t *testing.T, script string) int {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/fletch.js" {
+			http.ServeFile(w, r, "../../examples/storefront/page/fletch.min.js")
+			return
+		}
+		w.Header().Set("Content-Type", "text/html")
+		fmt.Fprintf(w, sharingPage, script)
+	}))
+	t.Cleanup(site.Close)
+	b := openTab(t, site.URL)
+	b.await("'counted' in window")
+	count, err := chromedp.Run(b.ctx, chromedp.Evaluate[int]("counted"))
+	check(t, err)
+	return count
+}
+
+func TestSixLargeWatchesLeaveAConnection(t *testing.T) {
+	findBrowser(t)
+	if knownbug.MayFail(t, 1422, `take \d+ connections`) {
+		return
+	}
+	const script = `for (const map of "abcdef") await watching(map, 260);
+		return streams.filter(({ signal }) => !signal.aborted).length`
+	if open := countInPage(t, script); open > 5 {
+		t.Errorf("1,560 keys take %d connections", open)
+	}
+}
+
+func TestANewWatchEndsNoStreamOfOtherAbsentKeys(t *testing.T) {
+	findBrowser(t)
+	if knownbug.MayFail(t, 1431, `has ended \d+ times`) {
+		return
+	}
+	const script = `for (const [name, count] of [["a", 1], ["b", 1], ["absent", 14], ["absent-cart", 1]]) await watching(name, count), await sleep(500);
+		return streams.filter(({ keys, signal }) => keys.includes("absent-0") && signal.aborted).length`
+	if ended := countInPage(t, script); ended > 0 {
+		t.Errorf("the stream of 14 absent keys has ended %d times, at the cost of 70 requests each", ended)
+	}
+}
+
+func TestWatchesThatBeginTogetherAskForFewStreams(t *testing.T) {
+	findBrowser(t)
+	if knownbug.MayFail(t, 1432, `ask for \d+ streams`) {
+		return
+	}
+	const script = `await Promise.all(Array.from({ length: 16 }, (_, block) => watching(block, 1)));
+		return streams.length`
+	if asked := countInPage(t, script); asked > 6 {
+		t.Errorf("16 watches ask for %d streams", asked)
+	}
+}
