@@ -71,7 +71,7 @@ func (t *Table) sql(statement string) string {
 }
 
 const (
-	moveCursor = `UPDATE T_cursor SET cursor = $2, counted_at = $2, in_snapshot = $3, caught_up_at = CASE WHEN $4 THEN now() ELSE caught_up_at END WHERE cursor = $1`
+	moveCursor = `UPDATE T_cursor SET cursor = $2, counted_at = $2, in_snapshot = $3, caught_up_at = CASE WHEN $4 THEN now() - $5::interval ELSE caught_up_at END WHERE cursor = $1`
 
 	// An object without a value has been erased since the snapshot began, and its delete will follow.
 	loadObjects = `
@@ -147,13 +147,14 @@ type refusal struct{ error }
 // connection exception, transaction rollback, insufficient resources and operator intervention.
 // A server that has become read-only is one that a failover has left behind.
 func (t *Table) judge(err error) error {
-	const readOnly, idleTooLong = "25006", "25P03"
+	const readOnly, idleTooLong, lockTimeout = "25006", "25P03", "55P03"
 	if _, final := errors.AsType[refusal](err); final {
 		return err
 	}
 	said, byServer := errors.AsType[*pgconn.PgError](err)
 	err = fmt.Errorf("PostgreSQL: %w", err)
-	if t.connected && (!byServer || said.Code == readOnly || said.Code == idleTooLong || slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2])) {
+	if t.connected && (!byServer || slices.Contains([]string{readOnly, idleTooLong, lockTimeout}, said.Code) ||
+		slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2])) {
 		return Passing{err}
 	}
 	return err
@@ -178,7 +179,7 @@ func (t *Table) keep(ctx context.Context, tx pgx.Tx, step *Step) error {
 	if err := t.checkStorage(ctx, tx); err != nil {
 		return err
 	}
-	moved, err := tx.Exec(ctx, t.sql(moveCursor), t.cursor, step.Cursor, step.Snapshot, step.CaughtUp)
+	moved, err := tx.Exec(ctx, t.sql(moveCursor), t.cursor, step.Cursor, step.Snapshot, step.CaughtUp, step.Waited)
 	if err != nil {
 		return err
 	} else if moved.RowsAffected() == 0 {
