@@ -190,3 +190,44 @@ def test_a_block_that_is_opened_again_has_one_watcher(t):
     t.call("allot.open_block", write = [BLOCK], read = [COUNTER, PRICES])
     t.advance(minutes = 1)
     t.equal(len(t.pending()), 1)
+
+def expect_price(t, price):
+    t.advance(seconds = 5)
+    t.equal([buy(t, region, 1).result["total"] for region in REGIONS], [price] * 3)
+
+def test_a_revert_that_adds_one_to_the_revision_arrives(t):
+    first = t.get(PRICES)
+    t.call("shop.reprice", write = [PRICES], args = {"tiers": [9500]})
+    second = t.get(PRICES)
+    t.put(PRICES, first)
+    t.advance(minutes = 1)
+    t.put(PRICES, second)
+    expect_price(t, 9500)
+
+def test_a_reprice_arrives_though_a_put_has_dropped_the_list_of_copies(t):
+    t.put(PRICES, {"revision": 0, "tiers": [90]})
+    t.advance(minutes = 1)
+    t.call("shop.reprice", write = [PRICES], args = {"tiers": [9500]})
+    expect_price(t, 9500)
+
+def test_a_block_goes_on_watching_a_book_that_was_spoilt(t):
+    t.put(PRICES, t.choice([[90], {"teirs": [90]}]))
+    t.advance(minutes = 1)
+    t.put(PRICES, {"tiers": [9500]})
+    expect_price(t, 9500)
+
+def test_a_closed_allotment_sells_nothing_at_its_old_price(t):
+    t.call("allot.close_block", write = [BLOCK])
+    t.advance(minutes = 1)
+    t.put(PRICES, t.get(PRICES) | {"tiers": [9500]})
+    t.advance(minutes = 1)
+    t.call("shop.hold", write = [cart("sydney"), BLOCK], args = {"seats": 1})
+    t.equal(t.try_call("allot.checkout", write = [cart("sydney"), allotment("sydney")], read = [copy("sydney")]).reason, "ask the block")
+
+def test_a_block_opens_with_the_prices_that_its_book_has_now(t):
+    t.call("allot.close_block", write = [BLOCK])
+    t.advance(minutes = 1)
+    t.put(PRICES, t.get(PRICES) | {"tiers": [9500]})
+    t.call("allot.open_block", write = [BLOCK], read = [COUNTER, PRICES])
+    t.advance()
+    t.equal(buy(t, "sydney", 1).result["total"], 9500)
