@@ -23,3 +23,23 @@ func TestAProxyThatStartsWithAWrongClockKnowsTheTimeOnceItHasCaughtUp(t *testing
 		}
 	})
 }
+
+// While one of three regions is lost, a new proxy gets no replica.
+func TestAProxyWithoutReplicasLearnsTheTimeAtVersion2(t *testing.T) {
+	t.Parallel()
+	s := story.SizedAt(t, 2, 3, 3)
+	for _, name := range []string{"seoul-1", "seoul-2", "seoul-3"} {
+		s.Machine(name).Crash()
+	}
+	s.Advance(20 * time.Second)
+	proxy := s.Add("tokyo")
+	s.Advance(5 * time.Second)
+	proxy.Crash()
+	proxy.SetWallError(-time.Hour)
+	proxy.Restart()
+	s.Advance(5 * time.Second)
+	stats := proxy.Core().Stats()
+	if off := stats.Wall - s.Wall(); len(stats.Groups) > 0 || max(off, -off) > 2000 {
+		t.Errorf("it has %d replicas, and its time is wrong by %d ms", len(stats.Groups), off)
+	}
+}

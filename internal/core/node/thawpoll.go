@@ -24,11 +24,17 @@ type thawPoll struct {
 	began, askedAt time.Duration // began is 0 while there is no doubt
 	inTouchSince   time.Duration
 	ifFrozen       replica.Epoch // the cluster's time, if all that the wall clock has gained was a freeze
-	answers        map[object.ProxyID]clockRange
+	answers        clockAnswers
 }
 
 // clockRange is a clock that was read at some moment between a question and its answer.
 type clockRange struct{ least, most replica.Epoch }
+
+type clockAnswers map[object.ProxyID]clockRange
+
+func (a clockAnswers) add(from object.ProxyID, wall object.Millis, asked, now time.Duration) {
+	a[from] = clockRange{replica.EpochOf(wall, now), replica.EpochOf(wall, asked)}
+}
 
 // inDoubt reports whether the cluster's time may lag here.
 func (p *thawPoll) inDoubt() bool { return p.began != 0 }
@@ -43,12 +49,12 @@ func (p *thawPoll) noteSkip(skipped time.Duration) {
 	if p.inDoubt() {
 		ifFrozen = p.ifFrozen + replica.Epoch(skipped.Milliseconds())
 	}
-	*p = thawPoll{host: p.host, clocks: p.clocks, began: p.host.Now, ifFrozen: ifFrozen, answers: map[object.ProxyID]clockRange{}}
+	*p = thawPoll{host: p.host, clocks: p.clocks, began: p.host.Now, ifFrozen: ifFrozen, answers: clockAnswers{}}
 }
 
 func (p *thawPoll) hear(from object.ProxyID, asked time.Duration, wall object.Millis) {
 	if p.inDoubt() && p.began <= asked && asked <= p.host.Now {
-		p.answers[from] = clockRange{replica.EpochOf(wall, p.host.Now), replica.EpochOf(wall, asked)}
+		p.answers.add(from, wall, asked, p.host.Now)
 	}
 }
 
@@ -62,7 +68,7 @@ func (p *thawPoll) tick(inTouch bool) {
 		p.inTouchSince = now
 	}
 	p.hear(p.host.Self, now, p.host.Wall)
-	bounds, polled := p.bounds(len(all)/2 + 1)
+	bounds, polled := p.answers.bounds(len(all)/2 + 1)
 	if polled {
 		p.clocks.raise(bounds.least)
 	}
@@ -76,12 +82,12 @@ func (p *thawPoll) tick(inTouch bool) {
 }
 
 // bounds is the range of the true time, if a majority has answered.
-func (p *thawPoll) bounds(majority int) (bounds clockRange, polled bool) {
-	if len(p.answers) < majority {
+func (a clockAnswers) bounds(majority int) (bounds clockRange, polled bool) {
+	if len(a) < majority {
 		return bounds, false
 	}
 	var least, most []replica.Epoch
-	for _, answer := range p.answers {
+	for _, answer := range a {
 		least, most = append(least, answer.least), append(most, answer.most)
 	}
 	slices.Sort(least)
