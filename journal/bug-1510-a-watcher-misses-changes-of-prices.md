@@ -19,7 +19,8 @@ In `fletch test`, so did the first buyer of a block that was opened after a `PUT
 An invitation brings the prices. A closed allotment sends buyers to the block.
 
 To copy after every change is simpler, but each `reprice` would then be sent again by every block.
+A first try still started the watcher from `join`. That no longer had a full allowance, so the watcher's ran out after a few changes. Now `open_block` starts it, and it lasts as long as the block could lend.
 
-**Tests.** Five in `allot_test.star`, from `test_a_revert_that_adds_one_to_the_revision_arrives` on.
+**Tests.** Six in `allot_test.star`, from `test_a_revert_that_adds_one_to_the_revision_arrives` on. `TestTheProcedures` runs them.
 
 **Cost.** A follow-up for each invitation. Seats that were held at an allotment which has closed since take a trip to the block.

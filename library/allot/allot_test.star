@@ -231,3 +231,9 @@ def test_a_block_opens_with_the_prices_that_its_book_has_now(t):
     t.call("allot.open_block", write = [BLOCK], read = [COUNTER, PRICES])
     t.advance()
     t.equal(buy(t, "sydney", 1).result["total"], 9500)
+
+def test_a_block_follows_any_number_of_changes(t):
+    for price in range(1, 9):
+        t.put(PRICES, t.get(PRICES) | {"tiers": [price]})
+        t.advance(seconds = 5)
+        t.equal(t.get(copy("sydney"))["tiers"], [price])
