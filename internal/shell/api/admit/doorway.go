@@ -20,6 +20,8 @@ const (
 	refusalsPerPoll = 320
 	// DoorPatience is the longest that one waits at the door. It leaves time for an answer before its client sends a copy.
 	DoorPatience = admission.Patience / 2
+	// burstTime is long enough to read all of a burst that can be served within DoorPatience.
+	burstTime = DoorPatience * 3 / 4
 	// pollMemory is about how many polls their length is averaged over.
 	pollMemory = 8
 )
@@ -85,6 +87,7 @@ type Doorway[T any] struct {
 // entrance is the part of a Doorway for one priority.
 type entrance[T any] struct {
 	line     admission.Line[T]
+	since    time.Duration // when its line was last empty
 	lastTurn admission.LastTurn
 	started  int     // since the last poll
 	added    float64 // to PerPoll, for its quota; it may be negative
@@ -151,9 +154,13 @@ func (d *Doorway[T]) Wait(claim admission.Claim, request T, timeout, now time.Du
 	if d.isHopeless(claim, now) {
 		d.untold = append(d.untold, w)
 		d.refuse(now, tell)
-	} else {
-		d.entrances[claim.Priority].line.Add(w)
+		return
 	}
+	e := &d.entrances[claim.Priority]
+	if e.line.Len() == 0 {
+		e.since = now
+	}
+	e.line.Add(w)
 }
 
 // TurnsAway refuses a request that found no room, if it would wait in vain and can be told so in this poll.
@@ -170,10 +177,11 @@ func (d *Doorway[T]) TurnsAway(claim admission.Claim, now time.Duration) Verdict
 // connection, and a second of those costs more than refusing all.
 //
 // Until then it goes by the more hopeful of two paces. Polls alone would condemn a stall's backlog, and the recent rate alone a burst at an idle proxy.
+// Both are too slow while a burst is being read, so a new line is not judged.
 func (d *Doorway[T]) isHopeless(claim admission.Claim, now time.Duration) bool {
 	e := &d.entrances[claim.Priority]
 	return e.line.TurnsAway(claim, doorRules[claim.Priority].inRush, e.gap(d.poll), now) ||
-		e.line.Overflows(claim, DoorPatience, min(e.gap(min(d.lastPolls[0], d.lastPolls[1])), d.turns.Gap()), now)
+		now-e.since >= burstTime && e.line.Overflows(claim, DoorPatience, min(e.gap(min(d.lastPolls[0], d.lastPolls[1])), d.turns.Gap()), now)
 }
 
 func (d *Doorway[T]) refusal(claim admission.Claim, now time.Duration) Verdict {

@@ -154,3 +154,18 @@ func TestAPollWithRoomStartsThoseWhoseRefusalsAreHeldBack(t *testing.T) {
 		t.Errorf("%d were in line, and %d start", inLine, len(v.started))
 	}
 }
+
+func TestABurstIsNotJudgedByThePollsThatReadIt(t *testing.T) {
+	v := &visitors{t: t, now: time.Hour}
+	for range 4 {
+		if v.arrive(object.Normal, 750); len(v.refused) > 0 {
+			t.Fatalf("%d were refused at once", len(v.refused))
+		}
+		v.poll(40 * time.Millisecond)
+	}
+	for v.doorway.KeepsWaiting() {
+		if v.poll(5 * time.Millisecond); len(v.refused) > 0 {
+			t.Fatalf("%d have waited in vain", len(v.refused))
+		}
+	}
+}
