@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // tableModule takes at least tableBytes.
@@ -109,4 +110,27 @@ func inMemory(m modules) (count int) {
 		}
 	}
 	return count
+}
+
+func TestAModuleThatWasPushedOutGetsItsTurn(t *testing.T) {
+	if knownbug.Fails(t, 1530, "keep it out") {
+		return
+	}
+	const fit, tick = 2, 50 * time.Millisecond
+	const share = modulesPart * fit * tableBytes
+	m, e := modules{}, withModules(4*fit, tableModule, 1)
+	compiledTwice(m, e, share)
+	rare, busy := e.View.Modules[2].Name, e.View.Modules[3:]
+	if !m[rare].pushedOut {
+		t.Fatal("it was not pushed out")
+	}
+	for end := e.Now + 4*fit*longestRest; e.Now < end; e.Now += tick {
+		for _, deployed := range busy {
+			m.find(e, deployed.Name, share)
+		}
+		if module, _ := m.find(e, rare, share); module != nil {
+			return
+		}
+	}
+	t.Error("those who ask first after each rest keep it out")
 }
