@@ -12,4 +12,4 @@ Found by: a test of permissions from outside
 
 **Test.** `TestARevokedTokensConnectionDoesNotOutlastASlowOperation`.
 
-**Cost.** The caller of a slower write or command is not told its outcome, and cannot retry with that token. That includes an admin who revokes her own token while a proxy is silent.
+**Cost.** The caller of a slower write or command is not told its outcome, and cannot retry with that token. Only a request that itself revokes a token is spared, so an admin who revokes her own hears the confirmation.

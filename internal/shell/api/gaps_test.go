@@ -39,6 +39,9 @@ func TestTheFirstRequestOfAConnectionKeepsItsTimeout(t *testing.T) {
 }
 
 func TestARevokedTokensConnectionDoesNotOutlastASlowOperation(t *testing.T) {
+	if 2*dismissEvery > time.Second {
+		t.Error("the looks before and after an operation's last second take more than the other that is promised")
+	}
 	h := start(t, Config{})
 	_, leaked := h.mint(client.TokenSpec{Name: "leaked", Scopes: []string{"write"}})
 	revoked, ended := make(chan struct{}), make(chan struct{})

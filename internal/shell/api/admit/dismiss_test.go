@@ -23,7 +23,7 @@ func TestOnlyARevocationOutlastsTheLastAnswerTimeOfARevokedToken(t *testing.T) {
 		}
 		expectAfter(0, writing, revoking)
 		expectAfter(lastAnswerTime/2, writing, revoking)
-		expectAfter(lastAnswerTime, revoking)
+		expectAfter(time.Second-lastAnswerTime/2, revoking) // one of the two seconds that are promised
 		revoking.Revoking.Store(false)
 		expectAfter(lastAnswerTime/2, revoking)
 		expectAfter(lastAnswerTime)
