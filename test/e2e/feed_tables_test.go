@@ -181,3 +181,14 @@ func TestAStepThatGetsNoAnswerIsTriedAgainWithMorePatience(t *testing.T) {
 		t.Errorf("it has told of %d waits", notes)
 	}
 }
+
+func TestATableMayBeNamedLikeAPartOfItsFollowersSQL(t *testing.T) {
+	t.Parallel()
+	c, url, command := threeOrders(t)
+	for _, table := range []string{"c", "deleted", "remembered"} {
+		for range 2 { // the second run checks the count of rows
+			c.admin().types(command+table+" --from oldest", 0, "")
+		}
+		expectRows(t, url, table, 3)
+	}
+}

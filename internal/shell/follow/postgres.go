@@ -90,20 +90,21 @@ INSERT INTO T AS t (key, version, value) SELECT key, version, value FROM T_loadi
 TRUNCATE T_loading, T_deleted`
 
 	// A change without a value is a delete. No two have one key.
+	// Its parts have capitals in their names, so that they hide no table.
 	applyChanges = `
-WITH c AS (
+WITH "Changes" AS (
   SELECT * FROM unnest($1::text[], $2::bigint[], $3::text[]) AS c (key, version, value)
   WHERE NOT EXISTS (SELECT FROM T_deleted AS d WHERE d.key = c.key AND d.version >= c.version)
-), deleted AS (
-  DELETE FROM T AS t USING c WHERE c.value IS NULL AND t.key = c.key AND t.version < c.version RETURNING 1
-), remembered AS (
-  INSERT INTO T_deleted (key, version) SELECT key, version FROM c WHERE value IS NULL
+), "Deleted" AS (
+  DELETE FROM T AS t USING "Changes" AS c WHERE c.value IS NULL AND t.key = c.key AND t.version < c.version RETURNING 1
+), "Remembered" AS (
+  INSERT INTO T_deleted (key, version) SELECT key, version FROM "Changes" AS c WHERE value IS NULL
   ON CONFLICT (key) DO UPDATE SET version = excluded.version, at = now()
-), counted AS (
-  UPDATE T_cursor SET objects = objects - (SELECT count(*) FROM deleted)
-    + (SELECT count(*) FROM c WHERE c.value IS NOT NULL AND NOT EXISTS (SELECT FROM T AS t WHERE t.key = c.key))
+), "Counted" AS (
+  UPDATE T_cursor SET objects = objects - (SELECT count(*) FROM "Deleted")
+    + (SELECT count(*) FROM "Changes" AS c WHERE c.value IS NOT NULL AND NOT EXISTS (SELECT FROM T AS t WHERE t.key = c.key))
 )
-INSERT INTO T AS t (key, version, value) SELECT key, version, value::json FROM c WHERE value IS NOT NULL
+INSERT INTO T AS t (key, version, value) SELECT key, version, value::json FROM "Changes" AS c WHERE value IS NOT NULL
   ON CONFLICT (key) DO UPDATE SET version = excluded.version, value = excluded.value WHERE t.version < excluded.version`
 
 	forgetDeletes = `DELETE FROM T_deleted WHERE at < now() - $1::interval`
