@@ -72,6 +72,9 @@ func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error)
 	case r.Cursor.Snapshot != nil: // the consumer has kept the snapshot's last page
 		s.endCut(ctx, r.Cursor.Snapshot)
 	}
+	if page, err := s.reopened(ctx, r.Cursor); page != nil || err != nil {
+		return page, err
+	}
 	for until := time.Now().Add(r.Wait); ; {
 		began := time.Now()
 		page, err := s.poll(ctx, &r)
@@ -84,6 +87,19 @@ func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error)
 		}
 		r.Cursor = page.Cursor
 	}
+}
+
+// reopened is Cursor.Reopened by the newest atlas, since this proxy may only have yet to hear of a shelf's end.
+func (s *Service) reopened(ctx context.Context, cursor *changefeed.Cursor) (*changefeed.Page, error) {
+	a := s.Proxy.Atlas()
+	if cursor.Reopened(a) != nil {
+		newest := s.Proxy.NewestAtlas(left(ctx))
+		if newest.Status != object.Succeeded {
+			return nil, fmt.Errorf("the cursor is ahead of this proxy, which cannot get the newest atlas: %s", newest.Detail)
+		}
+		a = s.Proxy.Atlas()
+	}
+	return cursor.Reopened(a), nil
 }
 
 // poll reads what follows a cursor. Most polls find little or nothing, so none queues for a whole page's room before a glance has shown a need for it.
