@@ -2,7 +2,7 @@
 
 State: open
 
-Found by: a review of the fix of [bug 1032](bug-1032-erased-cart-strands-its-seats.md). The simulator shows the listing's miss; it has not been seen on real processes
+Found by: a review of the fix of [bug 1032](bug-1032-erased-cart-strands-its-seats.md). Real processes showed it in two runs of seven, with six carts whose timers a block carried that eight proxies wrote under `--placement pull`
 
 **How it shows.** `erase` deletes a cart whose timer is pending, and the seats stay held.
 
