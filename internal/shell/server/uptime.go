@@ -26,6 +26,13 @@ type uptimeMark struct {
 	PastAtBoot object.Millis `json:"past_at_boot"`
 }
 
+// startUptime begins a boot's file with the atlas that the proxy starts on, since it may stop before the next comes.
+func startUptime(path, boot string, a *atlas.Atlas, mono time.Duration) *uptime {
+	u := readUptime(path, boot, mono)
+	u.note(a, mono)
+	return u
+}
+
 // readUptime takes the boot's ID, which is empty if it is not known.
 func readUptime(path, boot string, mono time.Duration) *uptime {
 	u := &uptime{path: path}

@@ -31,3 +31,11 @@ func TestTheFirstProxysClockDoesNotOutlastItsRestart(t *testing.T) {
 		t.Errorf("the time has come to %d, by an atlas without shelves", got)
 	}
 }
+
+func TestAStopBeforeAnyNewAtlasIsCounted(t *testing.T) {
+	path, a := filepath.Join(t.TempDir(), uptimeFile), &atlas.Atlas{Past: 1e12, Shelves: make([]atlas.Shelf, 1)}
+	startUptime(path, "boot", a, time.Minute)
+	if got := startUptime(path, "boot", a, 2*time.Minute).atStart; got != a.Past+60_000 {
+		t.Errorf("a minute after %d, the time has come to %d", a.Past, got)
+	}
+}
