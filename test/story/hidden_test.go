@@ -130,3 +130,29 @@ func TestAKeyIsSoughtBeforeItsRequestIsRefusedInALongOutage(t *testing.T) {
 	}
 	s.Finish(reads...)
 }
+
+// Virginia's arrow leads to Frankfurt, whose own leads to the stranded shelf. That has the key's bucket too.
+func TestARequestAlongTwoOldArrowsIsWarnedOfItsStrandedBucket(t *testing.T) {
+	for last, want := range map[string]object.Status{"osaka-3": object.Unavailable, "seoul-2": object.Succeeded} {
+		t.Run("the object is at "+last, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				key := s.UnusedKey("osaka-3")
+				s.MustPut("frankfurt-2", key, "0")
+				s.Advance(5 * time.Second)
+				s.Expect("virginia-2", key, "0")
+				story.Intercept(s, story.All[*wire.ArrowUpdate])
+				for _, at := range []string{"osaka-3", last} {
+					s.MustPut(at, key, "1")
+					s.Advance(5 * time.Second)
+				}
+				loseShelf(s, "osaka-3")
+				for try := range 3 {
+					began := s.Now()
+					if a := s.Get("virginia-2", key); a.Outcome.Status != want || s.Now()-began > 1500*time.Millisecond {
+						t.Errorf("after %v, try %d gets %s", s.Now()-began, try, story.Describe(a.Outcome))
+					}
+				}
+			}, story.Pull)
+		})
+	}
+}

@@ -41,6 +41,13 @@ func (t *Arrows) Turn(key object.Key, place object.Place) {
 	}
 }
 
+// Forget drops the arrow for a key.
+func (t *Arrows) Forget(key object.Key) {
+	d := digestOf(key)
+	delete(t.young, d)
+	delete(t.older, d)
+}
+
 func (t *Arrows) get(d digest) object.Place {
 	place, found := t.young[d]
 	if !found {
