@@ -22,7 +22,7 @@ After that power cut no token is taken, so each printed command was refused, and
 [`spec/region.pml`](../spec/region.pml) asks which survivors can all be ignorant of a confirmed write. It has no election, so it speaks for every design in which any sure majority serves.
 Of five voters, three sure ones cannot, and all five cannot. Every other case can, so no weaker rule than Fletch's is safe. In each pair below, the survivors have the same disks and hear the same.
 
-**A restart beside a bare majority, or a power cut from which a region does not return.** That is in the first ten seconds or so, or where no proxy is free to be a fourth voter.
+**A restart beside a bare majority, or a power cut from which a region does not return.** This binds every design until the survivors have committed something after the loss. Fletch takes ten seconds or more, since it first builds a fourth voter.
 > A: Tokyo is lost, and a voter in Osaka restarts on its own disk.
 > B: that voter and Tokyo's confirm a write to a client in Tokyo. Before anybody else hears of it, Tokyo is lost, and the voter restarts on a copy from just before.
 
@@ -33,6 +33,7 @@ Whatever serves in A answers with the old value in B. It takes one old disk. Wit
 > A: after a power cut, two voters are empty, and three have their own disks. B: a write was on those two and on a third, whose disk is a copy from before it.
 
 B is `TestDisksFromBeforeAShelfDoNotVoteAWriteAway`. It is beyond the two old disks that are outvoted, but to serve there is a wrong answer all the same.
+So this bound is not the model's, which has only two old disks. It holds only if no third may ever lose a write silently.
 
 **The command needs some proxy's machine.**
 > A: the power fails, Tokyo stays away, and an operator shows her token. B: that token was revoked while Seoul was cut off, Osaka's disks are copies from before, and a thief shows it.
@@ -40,6 +41,7 @@ B is `TestDisksFromBeforeAShelfDoNotVoteAWriteAway`. It is beyond the two old di
 That holds for any credential that can be revoked: `TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything`.
 
 **Not a bound:** two restarts together once the lost proxies have been removed. That is [bug 1470](bug-1470-a-removed-voter-is-waited-for.md).
+Nor is one restart long after the loss, where no proxy is free to be a fourth voter: [bug 1551](bug-1551-one-restart-without-a-fourth-voter.md).
 
 ## Options that lost
 | Option | Why |
@@ -49,5 +51,5 @@ That holds for any credential that can be revoked: `TestThreeOldDisksInABareMajo
 | A voter that stops gracefully tells the others what its disk has | [Loses a write](survivors.md#a-farewell) after a truthful `confirm-disk` |
 | A witness outside the data folder | Ended such waits after a mere kill, and lost a write: [bug 1](bug-01-two-old-disks.md) |
 
-**Cost.** While there are two regions, a shelf has four live replicas. Under `--replicas 3` that is twice as many as it would have, so those fill a proxy only to 60% of its share, and a shelf that finds no room stays as it was.
+**Cost.** While there are two regions, a shelf has four live replicas. Under `--replicas 3` that is twice as many as it would have, so those [fill a proxy only to half of its share](bug-1550-spare-voters-take-the-room.md), and a shelf that finds no room stays as it was.
 A shelf's report has a new field, and there are two new messages. Whoever can write to one proxy's folder can confirm the disks of all.

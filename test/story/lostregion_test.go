@@ -153,7 +153,19 @@ func TestAPowerCutEndsByItselfLongAfterALostRegionWasRemoved(t *testing.T) {
 	if knownbug.Fails(t, 1470, `objects are refused, though every member is back`) {
 		return
 	}
-	s := story.Sized(t, 3, 2)
+	restartLongAfterARemoval(t, 2, "osaka", "seoul")
+}
+
+// No proxy is free to be a further voter.
+func TestOneRestartEndsByItselfLongAfterOneOfThreeProxiesWasRemoved(t *testing.T) {
+	if knownbug.Fails(t, 1551, `objects are refused, though every member is back`) {
+		return
+	}
+	restartLongAfterARemoval(t, 1, "seoul")
+}
+
+func restartLongAfterARemoval(t *testing.T, perRegion int, restarted ...string) {
+	s := story.Sized(t, 3, perRegion)
 	keys, _ := objectOnEveryShelf(s)
 	loseAtOnce(s, "tokyo")
 	s.Advance(30 * time.Second)
@@ -161,7 +173,7 @@ func TestAPowerCutEndsByItselfLongAfterALostRegionWasRemoved(t *testing.T) {
 		mustRemove(s, "osaka-1", m.Name)
 	}
 	s.Advance(2 * time.Minute)
-	restartAfter(s, time.Second, running(s)...)
+	restartAfter(s, time.Second, slices.DeleteFunc(running(s), func(m *sim.Machine) bool { return !slices.Contains(restarted, m.Region) })...)
 	s.Advance(time.Minute)
 	if refused := countRefused(s, "osaka-1", keys); refused > 0 {
 		t.Errorf("%d of %d objects are refused, though every member is back", refused, len(keys))
@@ -188,7 +200,7 @@ func TestTwoRegionsGoOnThoughOneWasAwayWhenTheThirdWasLost(t *testing.T) {
 // Two live voters of three could not bear a restart. So each shelf has five places until the region is back.
 func TestWithThreeReplicasARestartAfterARegionIsLostStopsNothing(t *testing.T) {
 	t.Parallel()
-	s := withThreeReplicas(t)
+	s := withThreeReplicas(t, 0)
 	keys, shelves := objectOnEveryShelf(s)
 	loseAtOnce(s, "tokyo")
 	s.Advance(30 * time.Second)
@@ -214,7 +226,7 @@ func TestWithThreeReplicasARestartAfterARegionIsLostStopsNothing(t *testing.T) {
 // Twice the replicas would have the survivors refuse writes, which is worse than that a restart must wait.
 func TestSpareVotersAfterARegionIsLostTakeOnlySpareMemory(t *testing.T) {
 	t.Parallel()
-	s := withThreeReplicas(t)
+	s := withThreeReplicas(t, 0)
 	keys, shelves := objectOnEveryShelf(s)
 	for _, key := range keys {
 		s.MustPut("osaka-1", key, strconv.Quote(strings.Repeat("x", 100_000)))
@@ -242,10 +254,46 @@ func TestSpareVotersAfterARegionIsLostTakeOnlySpareMemory(t *testing.T) {
 	}
 }
 
-func withThreeReplicas(t *testing.T) *story.Stage {
+// The spare voters come while the shelves are empty. Each survivor has room for half of what follows, and not for all.
+func TestSpareVotersAfterARegionIsLostGiveWayToData(t *testing.T) {
+	t.Parallel()
+	s := withThreeReplicas(t, 32<<10) // logs are then as small a part of the share as on a real proxy
+	for _, m := range s.Machines() {
+		m.SetMemory(8_000_000)
+	}
+	loseAtOnce(s, "tokyo")
+	s.Advance(30 * time.Second)
+	for range 18 {
+		for _, m := range running(s) {
+			s.MustPut(m.Name, s.Create(m.Name), strconv.Quote(strings.Repeat("x", 100_000)))
+			s.Advance(time.Second)
+		}
+	}
+}
+
+// Were its place given up, a voter would have to be built anew after a reboot, and meanwhile no other could restart.
+func TestSpareVotersAfterARegionIsLostOutlastAReboot(t *testing.T) {
+	t.Parallel()
+	s := withThreeReplicas(t, 0)
+	id, away := s.Shelf("seoul-1"), s.Machine("osaka-1")
+	loseAtOnce(s, "tokyo")
+	s.Advance(30 * time.Second)
+	away.Crash()
+	s.Advance(25 * time.Second)
+	if voters := votersOf(s, id); len(voters) != 5 {
+		t.Errorf("during the reboot the voters are %v", voters)
+	}
+	mustRemove(s, "seoul-1", away.Name)
+	s.Advance(10 * time.Second)
+	if voters := votersOf(s, id); len(voters) != 3 {
+		t.Errorf("after the removal the voters are %v", voters)
+	}
+}
+
+func withThreeReplicas(t *testing.T, segment int) *story.Stage {
 	settings := atlas.DefaultSettings()
 	settings.Replicas = 3
-	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 2, Settings: settings})
+	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 2, Settings: settings, Segment: segment})
 	if err != nil {
 		t.Fatal(err)
 	}
