@@ -8,7 +8,7 @@ Found by: a review of the witnesses
 
 **Cause.** The replica is sent a snapshot from beyond its log's end, and so cannot tell that its history differs.
 
-**Fix.** From cluster version 3, a snapshot says where each of the last 128 terms began. A replica whose last commit is not in that history sets its log aside. So does one that is older than all 128.
+**Fix.** From cluster version 3, a snapshot says where [up to 128 terms](bug-1520-many-elections-pass-for-a-loss.md) began. A replica whose last commit is not in that history sets its log aside.
 
 **What failed on the way.** The test still failed, since a disk learns that an entry has committed only with the next. The lost write was the last, and looked like the uncommitted end that any power cut leaves.
 A replica now starts from its proxy's own mark, which is saved within a second. An entry of whose commit the disk has no trace is still overwritten, as Raft must.

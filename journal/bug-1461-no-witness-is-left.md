@@ -18,5 +18,6 @@ Whatever resumes in A loses the write. To refuse both would make every power cut
 **Also not covered.** These follow from reading the code, and are no proven bounds.
 - A message may be on its way throughout the restore, and then reach a proxy that was excused from the inquiry, or has restarted since.
 - A read or a rejection at a voter waits for no second witness. It may show a write that was never confirmed, and is then lost.
+- A disk that returns with lost writes after 128 elections can be overwritten, and not set aside. That takes restored voters whose term hardly leapt, or whose logs had older, uncommitted entries in those writes' place.
 
 **Test.** `TestAShelfStopsThoughAllWhoKnewOfAWriteWentBack` is expected to fail.

@@ -11,10 +11,13 @@ import (
 // As TestAReplicaOfAForgottenTermSetsItsLogAside, but the leader's log no longer reaches back to where they differ.
 func TestAReplicaOfAForgottenTermSetsItsLogAsideBeforeASnapshot(t *testing.T) {
 	t.Run("its proxy's mark tells of the commit", func(t *testing.T) {
-		returnAfterALoss(t, func(g *group) object.Mark { return g.node(3).Committed() })
+		returnAfterALoss(t, 0, func(g *group) object.Mark { return g.node(3).Committed() })
+	})
+	t.Run("the group has had many elections since", func(t *testing.T) {
+		returnAfterALoss(t, manyElections, func(g *group) object.Mark { return g.node(3).Committed() })
 	})
 	t.Run("a later entry tells of the commit", func(t *testing.T) {
-		returnAfterALoss(t, func(g *group) object.Mark {
+		returnAfterALoss(t, 0, func(g *group) object.Mark {
 			g.commit(1, "lost too")
 			g.run(time.Second)
 			return object.Mark{}
@@ -22,7 +25,20 @@ func TestAReplicaOfAForgottenTermSetsItsLogAsideBeforeASnapshot(t *testing.T) {
 	})
 }
 
-func returnAfterALoss(t *testing.T, savedMark func(*group) object.Mark) {
+// manyElections is more than a snapshot can list.
+const manyElections = 300
+
+func (g *group) holdElections(count, entriesInEach int) {
+	for range count {
+		leader := g.leader(g.order...)
+		for range entriesInEach {
+			g.commit(leader, "missed")
+		}
+		g.node(leader).StepDown()
+	}
+}
+
+func returnAfterALoss(t *testing.T, elections int, savedMark func(*group) object.Mark) {
 	g := five(t)
 	rollBack, before := g.backupAll(), slices.Clone(g.history)
 	g.commit(1, "lost")
@@ -31,6 +47,7 @@ func returnAfterALoss(t *testing.T, savedMark func(*group) object.Mark) {
 	newer := g.backup(3)
 	rollBack()
 	g.history = before
+	g.holdElections(elections, 1)
 	for range 500 {
 		g.commit(g.leader(g.order...), "since")
 	}
@@ -47,15 +64,18 @@ func returnAfterALoss(t *testing.T, savedMark func(*group) object.Mark) {
 }
 
 func TestAReplicaThatMerelyMissedSomeTermsSetsNothingAside(t *testing.T) {
+	t.Run("a few", func(t *testing.T) { missTerms(t, 0, 3) })
+	t.Run("many", func(t *testing.T) { missTerms(t, 0, manyElections) })
+	t.Run("many, after one that the group no longer lists", func(t *testing.T) { missTerms(t, 1, manyElections) })
+}
+
+func missTerms(t *testing.T, attended, missed int) {
 	g := five(t)
+	g.holdElections(attended, 1)
+	g.recovers(g.order...)
+	g.recovers(g.order...) // so that its disk knows of a commit in this term
 	g.crash(3)
-	for range 3 {
-		leader := g.leader(g.order...)
-		for range 200 {
-			g.commit(leader, "missed")
-		}
-		g.node(leader).StepDown()
-	}
+	g.holdElections(missed, 600/missed)
 	g.run(10 * time.Second)
 	snapshots := g.watch(func(p packet) bool { return p.Snapshot != nil })
 	g.start(3)
