@@ -1,6 +1,6 @@
 # How the promises are kept, and why their bounds cannot be passed
 
-[The guarantees](../docs/guarantees.md) say what holds. This file has the mechanism behind each, and the pairs of runs which show that no design can promise more. It describes format 2.
+[The guarantees](../docs/guarantees.md) say what holds. This file has the mechanism behind each, and the pairs of runs which show that no design can promise more. It describes format 2, unless it names another.
 
 ## The five promises
 ### P1 Saved
@@ -56,17 +56,20 @@ That count is for each shelf and for the atlas, at one time. A disk counts as ol
 each proxy that has a version of the atlas. Within about a second the atlas's leader is one too, and it passes that on to all. While most voters are unsure, they count only once every proxy has been asked what it knows,
 and no log may lead that lacks such a commit. This needs cluster version 2.
 
+An origin that votes in the shelf may go back with it. So from version 3 it confirms a write only once [a proxy outside the shelf](bug-1460-a-voter-is-its-own-witness.md) has saved the mark, unless there is none, or none has answered for half a second.
+The audit's `three-old-disks` plays that case. It is no bound: at version 3 it ends in `old_disks`.
+
 A witness may have joined after the copies were made. So restarted proxies that hear no atlas leader wait 5 s for others to dial them, and take the atlas of one whose key a member has signed. If it comes later, each proxy that it dials [stops and says `old_disks`](../docs/recovery.md#the-atlas-has-forgotten-a-proxy).
 
-**The bound: a write is lost without an error only if every machine that knew of it has gone back, or else was not running in the cluster when the copies were made, and does not reach them in those 5 s.** No design can do better:
+**The bound: a write is lost without an error only if every machine that knew of it has gone back, or else joined after the copies were made, and does not reach them in those 5 s.** No design can do better:
 
 > A: the power fails everywhere at time *t*. B: the disks are copied at *t*, a write commits, and all who knew of it are restored.
 > Every disk is then the same in both, so whatever resumes in A loses the write in B.
 
-> A: the same power cut. C: after the copies a proxy joins, or a dead one returns. It hears of a write, and is silent while all others are restored.
+> A: the same power cut. C: after the copies a proxy joins. It hears of a write, and is silent while all others are restored.
 > They have the same disks and hear the same in both, so whatever resumes in A without that proxy loses the write in C.
 
-A witness saves what it has heard once a second, so one that crashes within that second has gone back too. So has one that is removed or starts empty. A witness does not dial proxies that it knows to be removed. A proxy is not waited for if the atlas had called it silent while the group still served,
+A witness saves a mark before it answers its client, and gossip once a second. One that is removed or starts empty has gone back too. [Bug 1461](bug-1461-no-witness-is-left.md) lists the gaps that are no proven bounds. A witness does not dial proxies that it knows to be removed. A proxy is not waited for if the atlas had called it silent while the group still served and has had a leader since the restart,
 or had yet to hear that it has started. If you confirm disks, nobody is waited for. So do not restore several proxies from copies of their disks. Start them empty instead: an empty disk gets a new identity, and counts as a lost replica.
 If a newer disk returns after such a loss, its replica catches up afresh. When its entries contradict the leader's, it first keeps its log in `store/aside`. That takes a roughly right wall clock, by which unsure voters choose their term.
 Its atlas gives way too, so what was confirmed after the restore holds. For that, the atlas's version leaps to one from the wall clock after a restart of all its voters.
@@ -77,7 +80,7 @@ A new cluster's first proxy has nobody to outvote its disk, so it waits for `fle
 
 A store that has lost writes which it had synced stops the start with an error, and is left as it is: a log that was deleted, cut short or damaged, or a damaged
 MANIFEST. A power cut or a kill does not, whatever clients have sent. The file `store/synced` says how long the log was, and is synced
-each second. So if a log loses its end, and that file is lost too or the power failed within that second, the disk counts as an old one.
+with each write. Its loss stops the start too. If both go back together, the disk counts as an old one.
 
 ### Clocks
 No read, listing or first state of a watch rests on a clock, so a machine may be *frozen*: paused, saved or migrated so that its monotonic clock
@@ -247,7 +250,7 @@ Safety never depends on these. Getting an answer does.
   So after a power cut everywhere, nothing serves until all on [the roll](../docs/glossary.md) are back, or disks are confirmed.
 - **A group in which most voters have restarted at once waits for every proxy,** since any may be [the only witness](#old-disks) of a write.
   It does not wait for one that had been silent for about 5 s before they stopped.
-  If the atlas has had no leader since their start, as after a power cut, they also wait 5 s for witnesses that they do not know of.
+  If the atlas has had no leader since their start, as after a power cut, they wait for that one too, and 5 s for witnesses that they do not know of.
 - **A failover waits for express partners.** These are the shelves of the same region that were given an object in the last
   two minutes. A new leader serves nothing until each has a leader and has answered. A stranded shelf therefore also
   stops any neighbour that fails over before it has ended their partnership.
