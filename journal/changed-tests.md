@@ -537,3 +537,14 @@ A tester who had not made the change read each of these.
 | `TestAReplicaOfAForgottenTermSetsItsLogAsideBeforeASnapshot` | It is no longer expected to fail, and its disk now has a trace of the commit | the same demand in an easier case, which is that of a real proxy a second after the write. The case without a trace is neither mended nor tested |
 | `TestDamageBeforeTheLastWriteIsNoTornEnd` | Its count says 0, where it was removed | as strict, and still fails for its breakage. Unchanged, it could no longer have failed |
 | The audit's `three-old-disks` | It also demands `old_disks` in the status | stricter |
+| `TestAPowerCutThatErasesOneRegion` | Its expected failure "ends by itself" has given way to a pair of runs that must both wait | no longer demands an end without an operator, rightly: the pair is a bound. Its other case is as strict |
+| `TestAPowerCutEndsByItselfThoughTwoDisksAreOlderThanTheirShelf` | This expected failure is gone | weaker. Its bound needs a third old disk, one more than five voters outvote. That the wait gives no old value, and ends with `confirm-disk`, is still tested |
+| The stories' `obey`, and the filter in `TestTheStatusLeadsOutOfEveryWaitForUnsureVoters` | They take a command with several names | as strict: no old disk is confirmed, and such a command must succeed |
+| `TestARevokedAdminTokenConfirmsNoDiskThroughProxiesThatWereCutOff` | Another proxy's name now works in a folder, and an unknown one must fail | as strict on the token. A folder no longer guards against a wrong name, by design |
+| The tests of bug 1308 | One story replaces two | stricter: both writes must be refused, and in time |
+| `TestAKeyIsSoughtBeforeItsRequestIsRefusedInALongOutage` | A story of 40 proxies replaces a unit test | stricter on the outcome, since each read must succeed. It tries 30 keys after 30 s, where it tried 1,200 over a minute |
+| The lab's ledger of follow-ups | It skips the later rounds of a job that only reads | as strict for every call that it followed before. Those rounds of `allot.watch_prices` go unchecked |
+| The requests of the lab and of the audit | They have `Fletch-No-Resend`, which is true of them | as strict: their 503 and 429 are still held to `refused` |
+| `TestNoBuiltinHidesThatAValueCannotBeRead` | Its unreadable number has 1,101 digits, since `1e999` can now be read | as strict |
+| `TestADeployThatNamesAMissingProcedureIsRefused` | It removes a module before it replaces it | as strict: all checks stay |
+| The tests of writes that are sent twice | The case with an ID has left the expected failure, and must pass through real balancers | stricter |
