@@ -66,18 +66,34 @@ func (s *Schedule) isGiving(key object.Key) bool {
 }
 
 func (s *Schedule) list(q wire.FollowUpQuery) (found []wire.Carried, more bool) {
-	bytes, chosen := 0, naming(q.Key)
-	for e := range s.inState(q.State, q.After) {
-		if !chosen(e) {
-			continue
-		}
+	bytes := 0
+	for c := range s.matching(q) {
 		if len(found) == q.Limit || bytes >= responseBytes {
 			return found, true
 		}
-		found = append(found, wire.Carried{Carrier: e.carrier, FollowUp: e.FollowUp})
-		bytes += e.Size()
+		found = append(found, c)
+		bytes += c.FollowUp.Size()
 	}
 	return found, false
+}
+
+// matching has, by ID, a query's follow-ups that are here or have lately left.
+func (s *Schedule) matching(q wire.FollowUpQuery) iter.Seq[wire.Carried] {
+	wall, _ := s.leader.Wall()
+	return func(yield func(wire.Carried) bool) {
+		gone, chosen := s.departed.matching(q, wall), naming(q.Key)
+		for e := range s.inState(q.State, q.After) {
+			for ; len(gone) > 0 && gone[0].FollowUp.ID.Compare(e.ID) <= 0; gone = gone[1:] {
+				if gone[0].FollowUp.ID != e.ID && !yield(gone[0]) {
+					return
+				}
+			}
+			if chosen(e) && !yield(wire.Carried{Carrier: e.carrier, FollowUp: e.FollowUp}) {
+				return
+			}
+		}
+		slices.Values(gone)(yield)
+	}
 }
 
 // inState has the follow-ups of a state whose IDs come after one, in that order.

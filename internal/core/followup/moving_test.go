@@ -35,20 +35,37 @@ func TestAListingOfAKeysCallsAdmitsThatOneIsBetweenShelves(t *testing.T) {
 	})
 }
 
+// listAround lists a key's calls, and does something after all shelves but its first have answered.
+func listAround(t *testing.T, s *story.Stage, key object.Key, meanwhile func()) {
+	late := story.Intercept(s, func(m story.Sent[*wire.FollowUpsRequest]) bool { return m.Message.To == s.Shelf("osaka-2") })
+	var page *node.FollowUpPage
+	s.Machine("tokyo-1").FollowUps(node.FollowUpQuery{State: wire.Pending, Key: key, Limit: 1}, sim.Timeout, func(p node.FollowUpPage) { page = &p })
+	s.Advance(200 * time.Millisecond)
+	meanwhile()
+	late.End()
+	s.Await("the listing", func() bool { return page != nil })
+	if len(page.Found)+len(page.Unanswered) == 0 {
+		t.Error("the listing shows no sign of the call")
+	}
+}
+
 func TestAListingOfAKeysCallsHasOneThatMovesMeanwhile(t *testing.T) {
+	withTimer(t, func(s *story.Stage, key object.Key) {
+		listAround(t, s, key, func() { s.MustPut("seoul-2", key, "1") })
+	})
+}
+
+func TestAListingOfAKeysCallsHasOneThatArrivesAfterALongWay(t *testing.T) {
 	if knownbug.Fails(t, 1483, "no sign of the call") {
 		return
 	}
 	withTimer(t, func(s *story.Stage, key object.Key) {
-		late := story.Intercept(s, func(m story.Sent[*wire.FollowUpsRequest]) bool { return m.Message.To == s.Shelf("osaka-2") })
-		var page *node.FollowUpPage
-		s.Machine("tokyo-1").FollowUps(node.FollowUpQuery{State: wire.Pending, Key: key, Limit: 1}, sim.Timeout, func(p node.FollowUpPage) { page = &p })
-		s.Advance(200 * time.Millisecond)
-		s.MustPut("seoul-2", key, "1")
-		late.End()
-		s.Await("the listing", func() bool { return page != nil })
-		if len(page.Found)+len(page.Unanswered) == 0 {
-			t.Error("the listing shows no sign of the call")
-		}
+		parcel := story.Intercept(s, story.Carries(key))
+		write := s.Insist("seoul-2", s.WriteOp(key, "1"))
+		s.Advance(6 * time.Second)
+		listAround(t, s, key, func() {
+			parcel.End()
+			s.Finish(write)
+		})
 	})
 }
