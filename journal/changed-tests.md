@@ -548,3 +548,6 @@ A tester who had not made the change read each of these.
 | `TestNoBuiltinHidesThatAValueCannotBeRead` | Its unreadable number has 1,101 digits, since `1e999` can now be read | as strict |
 | `TestADeployThatNamesAMissingProcedureIsRefused` | It removes a module before it replaces it | as strict: all checks stay |
 | The tests of writes that are sent twice | The case with an ID has left the expected failure, and must pass through real balancers | stricter |
+| `TestTheStartsThatACrowdEarnsGoToTheHighestPriorityThatWaits` | The least quota is 58 for 64 | a tenth looser on how many start, as strict on who gets them |
+| `TestARevokedTokensConnectionDoesNotOutlastASlowOperation` | It waits 20 s for 3 | looser. Its test in `admit` and a check of the interval now hold the two seconds without a real clock |
+| The tests of compiled modules | They count those that have code. Only one may be compiled again at once | as strict, or stricter |
