@@ -28,4 +28,4 @@ If its disk is only slow, they all wait for it. On six real proxies, syncs of 40
 | a hold from an allotment, 8 regions of 2 | 23.5 ms | 47.0 ms |
 | a checkout at overloaded proxies, 5 regions of 3 | 422 ms | 549 ms |
 
-The second was 645 ms while a held answer kept its place in its origin's window. The two tests of those figures keep their limits at version 2, and have this cost added at version 3.
+The second was 645 ms while a held answer kept its place in its origin's window. The two tests of those figures have this cost added. The old limit of the second is now [bug 1352](bug-1352-checkouts-wait-longer-at-full-proxies.md).

@@ -532,7 +532,7 @@ A tester who had not made the change read each of these.
 | `TestAStopOfAllProxiesCountsTowardAFeedsKeep` | It tells one proxy how long it was stopped. A short stop under fast clocks must drop nothing | stricter, but no test shows that the server hands its file's time to the core |
 | `TestARecordThatItsFeedHasDroppedIsOwedNoLonger` | Keepers reply, at version 3. The record must be owed until it expires | stricter, but only for version 3 |
 | `TestTheLedgerAndTheQuestionsKeepTheirForm` | A reply has `clear_of` | as strict |
-| `TestAFullProxySellsFirstAndRefusesBrowsing` | It runs at versions 2 and 3. At 3 the median checkout may take 605 ms, for 440 | as strict at version 2. Looser at 3, which new clusters have: that is the cost of [bug 1460](bug-1460-a-voter-is-its-own-witness.md) |
+| `TestAFullProxySellsFirstAndRefusesBrowsing` | It allows 605 ms for 440 | looser. The old limit stays as the expected failure of [bug 1352](bug-1352-checkouts-wait-longer-at-full-proxies.md) |
 | `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | At version 3, with two proxies in a region as before, a hold may take 2.5 regional round trips, for 1.5 | looser there, for the same cost. As strict at version 2, and in a new case with three proxies |
 | `TestAReplicaOfAForgottenTermSetsItsLogAsideBeforeASnapshot` | It is no longer expected to fail, and its disk now has a trace of the commit | the same demand in an easier case, which is that of a real proxy a second after the write. The case without a trace is neither mended nor tested |
 | `TestDamageBeforeTheLastWriteIsNoTornEnd` | Its count says 0, where it was removed | as strict, and still fails for its breakage. Unchanged, it could no longer have failed |
