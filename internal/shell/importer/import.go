@@ -89,8 +89,31 @@ func (im *Import) run(ctx context.Context) (_ Counts, err error) {
 		}
 	}
 	im.state.Bad = rows.bad
-	err = im.send(ctx, rows)
+	err = im.sendAndSave(ctx, rows)
 	return im.state.Counts, err
+}
+
+// sendAndSave saves the state each second, whether or not a row ends then.
+func (im *Import) sendAndSave(ctx context.Context, rows *survey) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sent, tick := make(chan error), time.Tick(time.Second)
+	go func() { sent <- im.send(ctx, rows) }()
+	for {
+		select {
+		case err := <-sent:
+			return err
+		case <-tick:
+		}
+		im.mu.Lock()
+		err := im.state.save()
+		im.mu.Unlock()
+		if err != nil {
+			cancel()
+			<-sent
+			return err
+		}
+	}
 }
 
 func (im *Import) send(ctx context.Context, rows *survey) error {
@@ -140,9 +163,9 @@ func (im *Import) importRow(ctx context.Context, number int, row Row) error {
 		row.Problem = fmt.Errorf("%s has another value, and keeps it", row.Key)
 		im.Report(row)
 	}
-	err = im.state.finish(number, result)
+	im.state.finish(number, result)
 	im.Progress(im.state.Reached-len(im.state.Unfinished), im.total)
-	return err
+	return nil
 }
 
 // write first tries to create the object, which is what most rows need.

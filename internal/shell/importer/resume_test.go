@@ -12,8 +12,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/statefile"
 )
 
 // importsTo returns a maker of imports of one table. Their cluster creates an object if take says so, and otherwise forbids it.
@@ -99,5 +101,23 @@ func TestAnImportWritesOnlyRowsThatItHasChecked(t *testing.T) {
 	im.Progress = func(int, int) { _ = rewrite() }
 	if _, err := im.Run(t.Context()); rewrite() != nil || err == nil || !strings.Contains(err.Error(), "has changed") {
 		t.Errorf("it ends with %v", errors.Join(err, rewrite()))
+	}
+}
+
+func TestProgressIsSavedWhileARowStalls(t *testing.T) {
+	var im *Import
+	im = importsTo(t, "id\nslow\na\nb\n", func(key, _ string) bool {
+		var saved state
+		for began := time.Now(); key == "slow" && saved.Reached < 3; time.Sleep(10 * time.Millisecond) {
+			if _, err := statefile.Read(im.StateFile, &saved); err != nil || time.Since(began) > 30*time.Second {
+				t.Errorf("the file has %+v, %v", saved, err)
+				return false
+			}
+		}
+		return true
+	})()
+	im.Parallel = 2
+	if counts, err := im.Run(t.Context()); err != nil || counts != (Counts{Created: 3}) {
+		t.Errorf("it ends with %+v, %v", counts, err)
 	}
 }

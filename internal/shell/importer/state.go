@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/shell/statefile"
@@ -25,8 +24,7 @@ type state struct {
 	// Last stands in for that where this file or the proxy is of 4fe11fcb, which has no such IDs.
 	Last witness `json:"last"`
 
-	path    string // "" if it is not saved
-	savedAt time.Time
+	path string // "" if it is not saved
 }
 
 type witness struct {
@@ -80,7 +78,7 @@ func (s *state) ended(number int) bool {
 	return number <= s.Reached && !unfinished
 }
 
-func (s *state) finish(number int, r result) error {
+func (s *state) finish(number int, r result) {
 	for ; s.Reached < number; s.Reached++ {
 		s.Unfinished = append(s.Unfinished, s.Reached+1)
 	}
@@ -92,14 +90,9 @@ func (s *state) finish(number int, r result) error {
 	}
 	s.Counts = Counts{s.Created + r.Created, s.Replaced + r.Replaced, s.Same + r.Same, s.Kept + r.Kept, s.Bad}
 	s.Last = r.witness
-	if time.Since(s.savedAt) < time.Second {
-		return nil
-	}
-	return s.save()
 }
 
 func (s *state) save() error {
-	s.savedAt = time.Now()
 	if s.path == "" {
 		return nil
 	}
