@@ -88,3 +88,24 @@ func TestWatchesThatBeginTogetherAskForFewStreams(t *testing.T) {
 		t.Errorf("16 watches ask for %d streams", asked)
 	}
 }
+
+func TestSixWatchesWithOtherClaimsLeaveAConnection(t *testing.T) {
+	findBrowser(t)
+	if knownbug.MayFail(t, 1562, `take \d+ connections`) {
+		return
+	}
+	const script = `const serve = fetch;
+		window.fetch = async (url, init) => {
+			const other = new URL(url).searchParams.getAll("key").find((key) => key != init.headers.get("Authorization").split(".")[2]);
+			return other ? Response.json({ outcome: "refused", code: "forbidden", detail: "not " + other }, { status: 403 }) : serve(url, init);
+		};
+		for (const show of "abcdef") await new Promise(async (resolve) => {
+			const token = ["e30", btoa('{"sub":"aiko1"}'), show].join(".");
+			for await (const event of new Client({ urls: [location.origin], token }).watch([show])) if (event.type == "object") resolve();
+		});
+		await sleep(4000);
+		return streams.filter(({ signal }) => !signal.aborted).length`
+	if open := countInPage(t, script); open > 5 {
+		t.Errorf("six tokens of one user take %d connections", open)
+	}
+}

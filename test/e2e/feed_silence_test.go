@@ -12,11 +12,23 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/follow"
 )
 
-// losingCommit returns another URL for a database. Once armed, it loses one commit and all that follows it, and closes nothing.
+// losingCommit returns another URL for a database. Once armed, it loses one commit and all that follows it.
 func losingCommit(t *testing.T, database string, armed *atomic.Bool) string {
+	return relayedDatabase(t, database, func(data []byte) int {
+		if bytes.Contains(data, []byte("commit")) && armed.Swap(false) {
+			return 0
+		}
+		return len(data)
+	})
+}
+
+// relayedDatabase returns another URL for a database, which gets as many of a client's bytes as pass says.
+// If those are not all, the connection goes silent, and nothing is closed.
+func relayedDatabase(t *testing.T, database string, pass func([]byte) int) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -36,11 +48,13 @@ func losingCommit(t *testing.T, database string, armed *atomic.Bool) string {
 			n, err := near.Read(data)
 			if err != nil {
 				return
-			} else if bytes.Contains(data[:n], []byte("commit")) && armed.Swap(false) {
+			}
+			passed := pass(data[:n])
+			_, _ = far.Write(data[:passed])
+			if passed < n {
 				<-t.Context().Done()
 				return
 			}
-			_, _ = far.Write(data[:n])
 		}
 	}
 	go func() {
@@ -72,4 +86,58 @@ func TestASilentSessionDoesNotKeepAFollowersTableLocked(t *testing.T) {
 	table.Patience = 15 * time.Second
 	_, err = table.Resume(t.Context())
 	check(t, err)
+}
+
+func TestASessionThatLosesASyncDoesNotKeepAFollowersTableLocked(t *testing.T) {
+	t.Parallel()
+	if knownbug.MayFail(t, 1564, `the next session ends with PostgreSQL: no answer`) {
+		return
+	}
+	const syncBytes = 5
+	var armed atomic.Bool
+	table, err := follow.ToPostgres(relayedDatabase(t, postgres(t), func(data []byte) int {
+		if bytes.Contains(data, []byte("the cursor")) && armed.Swap(false) {
+			return len(data) - syncBytes
+		}
+		return len(data)
+	}), "orders", "the test", time.Hour)
+	check(t, err)
+	defer func() { _ = table.Close() }()
+	_, err = table.Resume(t.Context())
+	check(t, err)
+
+	armed.Store(true)
+	table.Patience = 4 * time.Second
+	if table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "the cursor"}}) == nil {
+		t.Fatal("a step was kept without its commit")
+	}
+	if _, err = table.Resume(t.Context()); err != nil {
+		t.Errorf("the next session ends with %v", err)
+	}
+}
+
+func TestAPauseBeforeAStepMakesATableNoFresher(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, 1561, `over 5 s later than its page`) {
+		return
+	}
+	database := postgres(t)
+	var armed atomic.Bool
+	table, err := follow.ToPostgres(relayedDatabase(t, database, func(data []byte) int {
+		if armed.Swap(false) {
+			time.Sleep(6 * time.Second)
+		}
+		return len(data)
+	}), "orders", "the test", time.Hour)
+	check(t, err)
+	defer func() { _ = table.Close() }()
+	_, err = table.Resume(t.Context())
+	check(t, err)
+
+	read := psql(t, database, "SELECT now()")
+	armed.Store(true)
+	check(t, table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "1", CaughtUp: true}}))
+	if psql(t, database, "SELECT count(*) FROM orders_cursor WHERE caught_up_at - interval '5 s' > '"+read+"'") == "1" {
+		t.Error("caught_up_at is over 5 s later than its page")
+	}
 }

@@ -1,0 +1,13 @@
+# Bug 1562: six watches with other claims take all of a browser's connections
+
+State: open
+
+Found by: a test of the fix of [bug 1430](bug-1430-watches-with-other-claims-fight-for-a-stream.md) from outside
+
+**How it shows.** One user has a JWT for each of six shows, and the rule is `seat/{show}`. All six watches are live, and none of the page's three reads is answered. With five shows, all are. 4fe11fcb has the bug too.
+
+**Cause.** Watches whose tokens may not read each other's keys take a stream each, and a browser has six connections to a proxy. Before the fix of bug 1430 the reads were answered, but the watches went stale.
+
+**Options.** None was tried. As for [bug 1422](bug-1422-large-watches-take-all-connections.md), streams beyond five could take turns.
+
+**Test.** `TestSixWatchesWithOtherClaimsLeaveAConnection` is expected to fail.
