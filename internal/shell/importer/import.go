@@ -110,8 +110,7 @@ func (im *Import) sendAndSave(ctx context.Context, rows *survey) error {
 		im.mu.Unlock()
 		if err != nil {
 			cancel()
-			<-sent
-			return err
+			return errors.Join(err, <-sent)
 		}
 	}
 }
