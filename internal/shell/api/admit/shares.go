@@ -30,7 +30,8 @@ func NewShares(cores int) Shares {
 	arrivals.quiet /= 4 // most of what a connection costs is not timed: its goroutine, its garbage and its closing
 	arrivals.borrowed = &runtimetune.CrowdArriving
 	other := ofFurtherCores(halfCore)
-	other.perWait = wakeCost // its steps are small, where a handshake dwarfs that
+	other.perWait = wakeCost
+	arrivals.perWait = 2 * wakeCost // a new connection also waits in the lobby, and for its first bytes
 	return Shares{Arrivals: arrivals, Writers: ofFurtherCores(writers), Other: other}
 }
 
