@@ -1,6 +1,6 @@
 # Bug 1543: a start while a shelf is out of reach gets a needless gap
 
-State: open
+State: fixed
 
 Found by: a test of the feeds' fixes from outside
 
@@ -8,6 +8,8 @@ Found by: a test of the feeds' fixes from outside
 
 **Cause.** Such a stream is [read from its first record](bug-1408-an-unplaced-start-replays-all.md), which is gone.
 
-**Why it is open.** Only a keeper's horizon shows that all the dropped records came before the start, and an answer with records does not tell it. The page would have to place the stream again first. That has not been tried.
+**Fix.** A page that finds such a stream's records gone asks its keepers again where to start. It has a gap only if none shows that those records came before.
 
-**Test.** `TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges` is expected to fail.
+**Test.** `TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges`, and `TestAStartWhileNoKeeperAnswersHasAGapForLaterChanges`.
+
+**Cost.** One more round of questions in that page.

@@ -56,6 +56,8 @@ type FeedReport struct {
 type FeedLength struct {
 	Feed    Version
 	Records uint64
+	// Sum is their digest, from FeedDatesSince on.
+	Sum uint32 `since:"3"`
 }
 
 // FeedRemains is what a retired shelf has left in the feeds, and who voted in it at the end.
@@ -65,15 +67,18 @@ type FeedRemains struct {
 }
 
 // Length is 0 for a feed that the shelf added nothing to. The remains may be nil.
-func (r *FeedRemains) Length(feed Version) uint64 {
+func (r *FeedRemains) Length(feed Version) uint64 { return r.Of(feed).Records }
+
+// Of is Length, with the digest.
+func (r *FeedRemains) Of(feed Version) FeedLength {
 	if r != nil {
 		for _, l := range r.Lengths {
 			if l.Feed == feed {
-				return l.Records
+				return l
 			}
 		}
 	}
-	return 0
+	return FeedLength{}
 }
 
 // Feed finds a feed, or returns nil.

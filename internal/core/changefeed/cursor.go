@@ -83,19 +83,3 @@ func (c *Cursor) extended(a *atlas.Atlas) *Cursor {
 	}
 	return &next
 }
-
-// Reopened returns nil, unless the cursor is past the end of some shelves that an atlas has not ended. If that is the newest atlas,
-// the cluster has gone back to old disks. The result is then the consumer's next page, after which it reads those shelves anew.
-func (c *Cursor) Reopened(a *atlas.Atlas) (page *Page) {
-	for i := range min(len(c.Shelves), len(a.Shelves)) {
-		if !c.Shelves[i].Over || a.Shelves[i].Ended() {
-			continue
-		}
-		if page == nil {
-			page = &Page{More: true, Cursor: c.extended(a)}
-		}
-		page.Cursor.Shelves[i] = Progress{}
-		page.Gaps = append(page.Gaps, Gap{Shelf: a.Shelves[i].ID, Reason: Rewound})
-	}
-	return page
-}

@@ -72,6 +72,8 @@ type Read struct {
 	rounds   int
 	// outdated is set if some proxy has a newer atlas, which may name other keepers.
 	outdated bool
+	// again takes over once a read of records has no more questions. See seekAgain.
+	again *Read
 }
 
 // task is a read's work on one shelf.
@@ -122,6 +124,9 @@ func (r *Read) planRecords() {
 				r.page.Gaps = append(r.page.Gaps, Gap{Shelf: s.ID, Reason: Recovered})
 			}
 		case s.State == atlas.Retired && p.At.Next >= s.Remains.Length(r.Feed.ID):
+			if p.At.contradicts(endOf(r.Atlas, r.Feed.ID, s)) {
+				r.page.Gaps = append(r.page.Gaps, Gap{Shelf: s.ID, Reason: Rewound})
+			}
 			*p = Progress{Over: true}
 		default:
 			r.add(Want{Shelf: s.ID, From: p.At})
@@ -175,6 +180,9 @@ func (r *Read) ration() {
 
 // Next returns the questions of the next round. Each shelf's nearest source is asked first, and if need be all the others next.
 func (r *Read) Next() []Ask {
+	if r.again != nil {
+		return r.again.Next()
+	}
 	r.rounds++
 	questions := map[object.ProxyID]*Question{}
 	for _, t := range r.tasks {
@@ -193,11 +201,19 @@ func (r *Read) Next() []Ask {
 		}
 		t.unasked = t.unasked[count:]
 	}
+	if len(questions) == 0 && r.question.Kind == Records {
+		r.again = r.seekAgain()
+		return r.again.Next()
+	}
 	return inOrder(questions)
 }
 
 // Hear takes an answer.
 func (r *Read) Hear(asked Ask, answer *Answer) {
+	if asked.Question.Kind != r.question.Kind {
+		r.again.Hear(asked, answer)
+		return
+	}
 	if len(answer.Batches) != len(asked.Question.Wants) {
 		return
 	}
@@ -277,7 +293,7 @@ func (r *Read) Page() *Page {
 			r.place(t)
 		case r.question.Kind == Objects && len(t.awaited) == 0:
 			r.page.Spoiled = fmt.Errorf("%w: no proxy has the part of shelf %d any more", ErrExpired, t.Shelf)
-		case r.question.Kind != Records || !r.takeFromFollower(t) && !r.skip(t):
+		case r.question.Kind != Records || !r.takeFromFollower(t) && !r.placeAgain(t) && !r.skip(t):
 			r.page.Unreached = append(r.page.Unreached, t.Shelf)
 		}
 	}
@@ -287,6 +303,7 @@ func (r *Read) Page() *Page {
 	if r.question.Kind == Surveys && r.page.Spoiled == nil && r.Settled() {
 		r.page.Spoiled = r.endSurvey()
 	}
+	r.page.Cursor.noteEnds(r.Atlas)
 	mayLackShelves := r.outdated && r.question.needsProofs()
 	r.page.More = r.page.More || r.page.Snapshot || len(r.page.Gaps) > 0 || mayLackShelves
 	return &r.page

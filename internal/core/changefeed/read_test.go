@@ -7,7 +7,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // pageOf carries out a read among three keepers, of which the second leads.
@@ -85,14 +84,37 @@ func TestAStartWhileNoKeeperAnswersHidesNoChangeThatSlowClocksDate(t *testing.T)
 }
 
 func TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges(t *testing.T) {
-	if knownbug.Fails(t, 1543, "it has missed nothing") {
-		return
-	}
 	page := pageOfSpans(t, [3]Span{{2, 8}, {2, 8}, {2, 8}}, func(r Reader) *Read {
 		r.Atlas.Format.InUse = atlas.FeedDatesSince
 		return r.Read(r.Seek(Filter{}, 1e12+5).Page().Cursor)
 	})
 	if len(page.Gaps) > 0 {
 		t.Errorf("it has missed nothing, and gets the gaps %v", page.Gaps)
+	}
+	if at := page.Cursor.Shelves[0].At.Next; at != 5 || !page.More {
+		t.Errorf("it goes on from %d, and More is %v", at, page.More)
+	}
+}
+
+func TestAStartWhileNoKeeperAnswersHasAGapForLaterChanges(t *testing.T) {
+	page := pageOfSpans(t, [3]Span{{6, 8}, {6, 8}, {6, 8}}, func(r Reader) *Read {
+		r.Atlas.Format.InUse = atlas.FeedDatesSince
+		return r.Read(r.Seek(Filter{}, 1e12-1).Page().Cursor)
+	})
+	if len(page.Gaps) != 1 {
+		t.Errorf("it gets the gaps %v", page.Gaps)
+	}
+}
+
+func TestAStartFromTheOldestWaitsForARetiredShelfsSilentVoters(t *testing.T) {
+	left := &atlas.FeedRemains{Lengths: []atlas.FeedLength{{Feed: theStream.Feed, Records: 20}}, Voters: []object.ProxyID{4}}
+	page := pageOf(t, [3]uint64{}, func(r Reader) *Read {
+		r.Atlas.Proxies = append(r.Atlas.Proxies, atlas.Proxy{ID: 4, State: atlas.Up})
+		r.Atlas.Shelves = append(r.Atlas.Shelves[:1], atlas.Shelf{ID: 2, State: atlas.Retired, Successor: 1, Remains: left})
+		r.Silent = func(id object.ProxyID) bool { return id == 4 }
+		return r.Seek(Filter{}, Oldest)
+	})
+	if p := page.Cursor.Shelves[1]; p.Over || p.At.Next > 0 {
+		t.Errorf("it starts at %+v, with the gaps %v", p, page.Gaps)
 	}
 }

@@ -48,7 +48,7 @@ func (r *Read) place(t *task) {
 		t.Over = slices.Contains(shown, endless)
 	case len(shown) > 0 && since == Now:
 		t.At.Next = slices.Max(shown)
-	case doubtful && since == Oldest && !r.mostKeepers(t, func(b Batch) bool { return b.Status == More || b.Status == Skipped }):
+	case doubtful && since == Oldest && !r.showsOldest(t):
 	case len(shown) > 0:
 		t.At.Next = slices.Min(shown)
 	case since == Oldest:
@@ -67,6 +67,45 @@ func (r *Read) place(t *task) {
 			t.At = b.To
 		}
 	}
+}
+
+// seekAgain asks where to start the streams that nobody could place, and whose next records have turned out to be gone.
+func (r *Read) seekAgain() *Read {
+	again := &Read{Reader: r.Reader, question: Question{Kind: Positions, Feed: r.Feed.ID}, page: Page{Cursor: r.page.Cursor}}
+	for _, t := range r.tasks {
+		if !t.settled && t.Since != 0 && len(t.heard) > 0 {
+			again.question.Since = t.Since // which is the same for all
+			again.add(Want{Shelf: t.Shelf})
+		}
+	}
+	return again
+}
+
+// placeAgain passes over missing records if a keeper has shown that they precede the consumer's start, and reports whether it did.
+func (r *Read) placeAgain(t *task) bool {
+	if r.again == nil {
+		return false
+	}
+	for _, sought := range r.again.tasks {
+		if shown := sought.positions(More); sought.Shelf == t.Shelf && len(shown) > 0 && slices.Min(shown) > t.At.Next {
+			r.again.place(sought)
+			t.Since, r.page.More = 0, true
+			return true
+		}
+	}
+	return false
+}
+
+// showsOldest reports whether enough sources have answered for one of them to have a stream's oldest record.
+// The keepers of a retired shelf's stream may have yet to get it from that shelf's voters.
+func (r *Read) showsOldest(t *task) bool {
+	if left := r.Atlas.Shelf(t.Shelf).Remains; left != nil {
+		silent := slices.DeleteFunc(slices.Clone(left.Voters), func(id object.ProxyID) bool { return !slices.Contains(t.awaited, id) })
+		if 2*len(silent) > len(left.Voters) {
+			return false
+		}
+	}
+	return r.mostKeepers(t, func(b Batch) bool { return b.Status == More || b.Status == Skipped })
 }
 
 // fromStart leaves out the encoded records that come before the consumer's start.

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "31344aa67fbaa79b"
+const goldenDigest = "85a796c20b282e39"

@@ -9,7 +9,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // lagging is a proxy that has the newest plan of its one shelf only once it has asked. Without one, that fails.
@@ -32,11 +31,15 @@ func (l *lagging) NewestAtlas(time.Duration) node.CommandResult {
 
 // pageAfterItsEnd is for a consumer that has seen the shelf end.
 func (l *lagging) pageAfterItsEnd(t *testing.T) (*changefeed.Page, error) {
+	return l.pageAfter(t, changefeed.Progress{Over: true})
+}
+
+func (l *lagging) pageAfter(t *testing.T, p changefeed.Progress) (*changefeed.Page, error) {
 	s, err := Open(t.TempDir(), Config{Self: 1, Proxy: l, Erasures: masked{}, Now: func() object.Millis { return 1e12 }})
 	if err != nil {
 		t.Fatal(err)
 	}
-	cursor := &changefeed.Cursor{Feed: 7, Shelves: []changefeed.Progress{{Over: true}}}
+	cursor := &changefeed.Cursor{Feed: 7, Shelves: []changefeed.Progress{p}}
 	page, release, err := s.Page(t.Context(), Request{Feed: &l.Atlas().Feeds[0], Cursor: cursor, Wanted: t.Context()})
 	release()
 	return page, err
@@ -57,13 +60,33 @@ func TestAShelfThatServesAgainAfterItsEndHasAGap(t *testing.T) {
 	}
 }
 
-func TestAShelfThatHasEndedAgainWithMoreChangesIsNotPassedOver(t *testing.T) {
-	if knownbug.Fails(t, 1415, "has caught up without") {
-		return
-	}
-	longer := &atlas.Shelf{ID: 1, State: atlas.Retired, Remains: &atlas.FeedRemains{Lengths: []atlas.FeedLength{{Feed: 7, Records: 20}}}}
-	page, err := (&lagging{known: longer, newest: longer}).pageAfterItsEnd(t)
-	if err == nil && len(page.Gaps)+len(page.Unreached) == 0 {
-		t.Error("a consumer that saw the shelf end empty has caught up without its 20 changes")
+func retiredWith(records uint64, sum uint32) *lagging {
+	s := &atlas.Shelf{ID: 1, State: atlas.Retired, Remains: &atlas.FeedRemains{Lengths: []atlas.FeedLength{{Feed: 7, Records: records, Sum: sum}}}}
+	return &lagging{known: s, newest: s}
+}
+
+func TestAShelfThatHasEndedAgainWithOtherChangesIsNotPassedOver(t *testing.T) {
+	lost, five := &atlas.Shelf{ID: 1, State: atlas.Lost}, changefeed.Position{Next: 5, Sum: 11}
+	for name, c := range map[string]struct {
+		had   changefeed.Position
+		again *lagging
+		gaps  int
+	}{
+		"the same":             {five, retiredWith(5, 11), 0},
+		"the same, unsummed":   {five, retiredWith(5, 0), 0},
+		"more, where none was": {changefeed.Position{}, retiredWith(20, 0), 1},
+		"fewer":                {five, retiredWith(4, 0), 1},
+		"as many others":       {five, retiredWith(5, 13), 1},
+		"lost":                 {five, &lagging{known: lost, newest: lost}, 1},
+	} {
+		first, err := retiredWith(c.had.Next, c.had.Sum).pageAfter(t, changefeed.Progress{At: c.had})
+		if err != nil || len(first.Gaps) > 0 || !first.Cursor.Shelves[0].Over {
+			t.Fatalf("%s: the first end gives %+v, %v", name, first, err)
+		}
+		for _, p := range []changefeed.Progress{first.Cursor.Shelves[0], {At: c.had}} {
+			if page, err := c.again.pageAfter(t, p); err != nil || len(page.Gaps) != c.gaps {
+				t.Errorf("%s: after %+v the page is %+v, %v", name, p, page, err)
+			}
+		}
 	}
 }
