@@ -70,6 +70,8 @@ type FeedPage struct {
 	// UnreachedShelves could not be read. Their changes come in later pages.
 	UnreachedShelves []uint32     `json:"unreached_shelves,omitempty"`
 	Changes          []FeedChange `json:"changes,omitempty"`
+	// Asked is when this client first asked for the page. CaughtUp tells of some moment after that.
+	Asked time.Time `json:"-"`
 }
 
 // FeedChange is a write or a delete. An object of a snapshot has only Key, Version and Value.
@@ -156,6 +158,7 @@ func (c *Client) fetchPage(ctx context.Context, name string, read FeedRead) (cur
 		return "", func() (FeedPage, error) { return FeedPage{}, failure(Refused, err) }
 	}
 	var text []byte
+	asked := time.Now()
 	err = c.haulAnswer(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, (*verbatim)(&text))
 	whole = sync.OnceValues(func() (page FeedPage, _ error) {
 		if err != nil {
@@ -164,6 +167,7 @@ func (c *Client) fetchPage(ctx context.Context, name string, read FeedRead) (cur
 		if err := json.Unmarshal(text, &page); err != nil || page.Cursor == "" {
 			return FeedPage{}, failure(Refused, errors.Join(errors.New("the answer is no page of a feed"), err))
 		}
+		page.Asked = asked
 		return page, nil
 	})
 	go func() { _, _ = whole() }()

@@ -8,7 +8,7 @@ Found by: a test of followers from outside
 
 **Cause.** A page without a saved cursor was cut off only at the next start.
 
-**Fix.** It is cut off when it fails. A follower that is killed cannot do that, so its file is still whole only after its next start.
+**Fix.** It is cut off when it fails. A follower that is killed cannot do that, so its file is still whole only after its next start ([bug 1661](bug-1661-a-killed-followers-file-is-moved.md)).
 
 **Test.** `TestAPageWhoseCursorIsNotSavedLeavesTheFile`.
 

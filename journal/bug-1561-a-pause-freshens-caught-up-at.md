@@ -1,6 +1,6 @@
 # Bug 1561: after a pause, `caught_up_at` is fresher than its table
 
-State: open
+State: fixed
 
 Found by: a test of the fix of [bug 1433](bug-1433-caught-up-at-is-too-fresh.md) from outside
 
@@ -8,6 +8,8 @@ Found by: a test of the fix of [bug 1433](bug-1433-caught-up-at-is-too-fresh.md)
 
 **Cause.** The time is the start of the step's transaction, less what the two steps before it took. A delay between the reading of a page and that start is not counted.
 
-**Options.** None was tried. A page could carry the time at which it was asked for, and its age be measured once the transaction has begun.
+**Fix.** A page has the time at which the client asked for it. Its age is taken once the transaction has begun, and subtracted from that beginning.
 
-**Test.** `TestAPauseBeforeAStepMakesATableNoFresher` is expected to fail. It delays the session, not the follower.
+**Test.** `TestAPauseBeforeAStepMakesATableNoFresher`.
+
+**Cost.** The time is too early by the page's wait for a change, which is up to 2 s.

@@ -1,6 +1,6 @@
 # Bug 1564: a session that goes silent before a Sync keeps a follower's table locked
 
-State: open
+State: fixed
 
 Found by: a test of the fix of [bug 1512](bug-1512-a-silent-session-keeps-its-locks.md) from outside
 
@@ -8,6 +8,10 @@ Found by: a test of the fix of [bug 1512](bug-1512-a-silent-session-keeps-its-lo
 
 **Cause.** Those five bytes are the protocol's Sync. Until it comes, PostgreSQL counts the session as active, so `idle_in_transaction_session_timeout` does not run.
 
-**Options.** None was tried. The new session could end the old one. `transaction_timeout` needs PostgreSQL 17.
+**Fix.** Each transaction shows its table and its patience in a shared advisory lock. A new session first ends those of its table and user that have outlived their patience.
 
-**Test.** `TestASessionThatLosesASyncDoesNotKeepAFollowersTableLocked` is expected to fail.
+**What lost.** `transaction_timeout` needs PostgreSQL 17. A remembered process ID would not outlast the follower, and means nothing behind a pooler.
+
+**Test.** `TestASessionThatLosesASyncDoesNotKeepAFollowersTableLocked`.
+
+**Cost.** One more transaction for each connection. A user who may not call `pg_terminate_backend` waits as before.

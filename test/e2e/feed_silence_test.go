@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/follow"
 )
 
@@ -90,9 +89,6 @@ func TestASilentSessionDoesNotKeepAFollowersTableLocked(t *testing.T) {
 
 func TestASessionThatLosesASyncDoesNotKeepAFollowersTableLocked(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, 1564, `the next session ends with PostgreSQL: no answer`) {
-		return
-	}
 	const syncBytes = 5
 	var armed atomic.Bool
 	table, err := follow.ToPostgres(relayedDatabase(t, postgres(t), func(data []byte) int {
@@ -118,9 +114,6 @@ func TestASessionThatLosesASyncDoesNotKeepAFollowersTableLocked(t *testing.T) {
 
 func TestAPauseBeforeAStepMakesATableNoFresher(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, 1561, `over 5 s later than its page`) {
-		return
-	}
 	database := postgres(t)
 	var armed atomic.Bool
 	table, err := follow.ToPostgres(relayedDatabase(t, database, func(data []byte) int {
@@ -136,7 +129,7 @@ func TestAPauseBeforeAStepMakesATableNoFresher(t *testing.T) {
 
 	read := psql(t, database, "SELECT now()")
 	armed.Store(true)
-	check(t, table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "1", CaughtUp: true}}))
+	check(t, table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "1", CaughtUp: true, Asked: time.Now()}}))
 	if psql(t, database, "SELECT count(*) FROM orders_cursor WHERE caught_up_at - interval '5 s' > '"+read+"'") == "1" {
 		t.Error("caught_up_at is over 5 s later than its page")
 	}

@@ -34,8 +34,6 @@ type Step struct {
 	client.FeedPage
 	// BeginsSnapshot is set on a snapshot's first page. Any earlier one that has not ended is void.
 	BeginsSnapshot bool
-	// Waited is how long the page may have waited for the destination, since two are read ahead.
-	Waited time.Duration
 }
 
 // GapRule says what to do at a gap.
@@ -123,18 +121,15 @@ func (f *Follower) follow(ctx context.Context, fresh *bool) (err error) {
 		read.Cursor, read.From = "", client.FromSnapshot
 	}
 	begins := read.Cursor == ""
-	var took, tookBefore time.Duration // the last two steps
 	for page, err := range Pages(ctx, f.Cluster, f.Feed, read, f.UntilCaughtUp, f.Note) {
 		if err != nil && (len(page.Gaps) == 0 || f.OnGap != Continue) {
 			return err
 		} else if err != nil {
 			f.Note("%v; going on", err)
 		}
-		began := time.Now()
-		if err := f.To.Keep(ctx, Step{page, begins && page.Snapshot, took + tookBefore}); err != nil {
+		if err := f.To.Keep(ctx, Step{page, begins && page.Snapshot}); err != nil {
 			return err
 		}
-		took, tookBefore = time.Since(began), took
 		begins, *fresh = false, false
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -35,6 +36,17 @@ type linesState struct {
 	Tail []byte `json:"tail,omitempty"`
 	// Head stands in for that during a file's first page. It is saved before it is written.
 	Head []byte `json:"head,omitempty"`
+	// Writing is the inode of the file, while that may have lines beyond the cursor.
+	Writing uint64 `json:"writing,omitempty"`
+}
+
+// movedError is for a file that has gone with some unknown part of a page. It counts as ErrIncomplete.
+type movedError struct{ path string }
+
+func (e movedError) Is(target error) bool { return target == ErrIncomplete }
+
+func (e movedError) Error() string {
+	return e.path + " was moved or emptied after its follower had been killed within a page, so lines may come twice. To avoid that, put it back and run the follower once"
 }
 
 const sampleBytes = 256
@@ -45,6 +57,9 @@ func ToPipe(out io.Writer, statePath, source string) (*Lines, error) {
 	l := &Lines{out: out, statePath: statePath, state: linesState{Source: source}}
 	if statePath == "" {
 		return l, nil
+	}
+	if file, isFile := out.(*os.File); isFile && statefile.Overwrites(statePath, file) {
+		return nil, fmt.Errorf("saving the cursor in %s would overwrite %s: choose another name for one of them", statePath, file.Name())
 	}
 	if _, err := statefile.Read(statePath, &l.state); err != nil {
 		return nil, err
@@ -85,7 +100,11 @@ func (l *Lines) Resume(context.Context) (string, error) {
 	case err != nil:
 		return "", err
 	case info.Size() == 0: // the last file has been moved away
-		l.state.Bytes, l.state.Tail, l.state.Head = 0, nil, nil
+		torn := l.state.Writing != 0 && (l.state.Bytes > 0 || l.state.Writing != inode(info))
+		l.state.Bytes, l.state.Tail, l.state.Head, l.state.Writing = 0, nil, nil, 0
+		if torn {
+			return l.state.Cursor, movedError{l.file.Name()}
+		}
 		return l.state.Cursor, statefile.Write(l.statePath, l.state)
 	case l.state.Cursor == "" && !statefile.Exists(l.statePath):
 		return "", fmt.Errorf("%s is not empty, and there is no cursor for it in %s", l.file.Name(), l.statePath)
@@ -95,7 +114,18 @@ func (l *Lines) Resume(context.Context) (string, error) {
 	if err := l.checkOwn(); err != nil {
 		return "", err
 	}
-	return l.state.Cursor, l.file.Truncate(l.state.Bytes)
+	return l.state.Cursor, l.cutAt(l.state.Bytes)
+}
+
+func inode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+// cutAt removes what follows the cursor, after which the file may be moved.
+func (l *Lines) cutAt(end int64) error {
+	if err := errors.Join(l.file.Truncate(end), l.file.Sync()); err != nil {
+		return err
+	}
+	l.state.Writing = 0
+	return statefile.Write(l.statePath, l.state)
 }
 
 // checkOwn refuses a file that is not the one to which the cursor belongs. The followers of 4fe11fcb saved no tail.
@@ -120,7 +150,7 @@ func (l *Lines) markEnd() (err error) {
 	if l.state.Bytes, err = l.file.Seek(0, io.SeekEnd); err != nil {
 		return err
 	}
-	l.state.Head = nil
+	l.state.Head, l.state.Writing = nil, 0
 	l.state.Tail, err = l.read(max(l.state.Bytes-sampleBytes, 0), sampleBytes)
 	return errors.Join(err, l.file.Sync())
 }
@@ -140,7 +170,7 @@ func (l *Lines) Keep(_ context.Context, step Step) error {
 	saved := l.state
 	if err := l.keep(&step); err != nil {
 		l.state = saved
-		return errors.Join(err, l.file.Truncate(end))
+		return errors.Join(err, l.cutAt(end))
 	}
 	return nil
 }
@@ -179,14 +209,26 @@ func (l *Lines) write(step *Step) error {
 			return err
 		}
 	}
-	if l.file != nil && l.state.Bytes == 0 && text.Len() > 0 {
-		l.state.Head = bytes.Clone(text.Bytes()[:min(text.Len(), sampleBytes)])
-		if err := statefile.Write(l.statePath, l.state); err != nil {
+	if l.file != nil && text.Len() > 0 {
+		if err := l.announce(text.Bytes()); err != nil {
 			return err
 		}
 	}
 	_, err := text.WriteTo(l.out)
 	return err
+}
+
+// announce saves that some lines are about to be written.
+func (l *Lines) announce(text []byte) error {
+	info, err := l.file.Stat()
+	if err != nil {
+		return err
+	}
+	l.state.Writing = inode(info)
+	if l.state.Bytes == 0 {
+		l.state.Head = bytes.Clone(text[:min(len(text), sampleBytes)])
+	}
+	return statefile.Write(l.statePath, l.state)
 }
 
 // Close implements Destination.

@@ -84,3 +84,48 @@ func TestAPageWhoseCursorIsNotSavedLeavesTheFile(t *testing.T) {
 		t.Errorf("it ends with %v, and leaves %s", err, text)
 	}
 }
+
+func TestAFileThatIsMovedAfterAKillWithinAPageIsAskedBack(t *testing.T) {
+	page := func(key string) Step {
+		return Step{FeedPage: client.FeedPage{Cursor: key, Changes: []client.FeedChange{{Key: key}}}}
+	}
+	for _, kept := range []string{"", "a"} {
+		path := filepath.Join(t.TempDir(), "orders.jsonl")
+		run := func(do func(*Lines) error) error {
+			lines, err := ToFile(path, path+".cursor", "the test")
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err = lines.Resume(t.Context()); err == nil && do != nil {
+				err = do(lines)
+			}
+			return errors.Join(err, lines.Close())
+		}
+		killed := func(l *Lines) error { return errors.Join(l.Keep(t.Context(), page(kept)), l.write(new(page("b")))) }
+		if err := errors.Join(run(killed), os.Rename(path, path+".1")); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			if err := run(nil); !IsGap(err) {
+				t.Errorf("the next start ends with %v", err)
+			}
+		}
+		err := errors.Join(os.Rename(path+".1", path), run(nil), os.Rename(path, path+".1"), run(nil))
+		if text, _ := os.ReadFile(path + ".1"); err != nil || strings.Count(string(text), "\n") != len(kept) {
+			t.Errorf("once it has been back, it has %s, and the follower ends with %v", text, err)
+		}
+		stopped := func(l *Lines) error { return l.Keep(t.Context(), page("b")) }
+		if err := errors.Join(run(stopped), os.Rename(path, path+".2"), run(nil)); err != nil {
+			t.Errorf("after a whole page it ends with %v", err)
+		}
+	}
+}
+
+func TestACursorMayNotOverwriteItsLines(t *testing.T) {
+	for _, suffix := range []string{"", ".new"} {
+		cursor := filepath.Join(t.TempDir(), "o")
+		if _, err := ToFile(cursor+suffix, cursor, "the test"); err == nil || !strings.Contains(err.Error(), "would overwrite") {
+			t.Errorf("o%s ends with %v", suffix, err)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strings"
@@ -108,6 +109,15 @@ INSERT INTO T AS t (key, version, value) SELECT key, version, value::json FROM "
   ON CONFLICT (key) DO UPDATE SET version = excluded.version, value = excluded.value WHERE t.version < excluded.version`
 
 	forgetDeletes = `DELETE FROM T_deleted WHERE at < now() - $1::interval`
+
+	// The lock excludes nobody. It tells endAbandoned the transaction's table, and its patience in milliseconds.
+	beginStep = `BEGIN; SET LOCAL idle_in_transaction_session_timeout = %[2]d; SELECT pg_advisory_xact_lock_shared(%[1]d, %[2]d)`
+
+	// A session that waits for the rest of a statement is not idle, so no timeout ends it. Its follower's patience began a little before it.
+	endAbandoned = `
+SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+WHERE locktype = 'advisory' AND objsubid = 2 AND classid::bigint = $1 AND datname = current_database() AND usename = session_user
+  AND xact_start < now() - objid::bigint * interval '0.9 ms'`
 )
 
 // Resume implements Destination.
@@ -117,7 +127,9 @@ func (t *Table) Resume(ctx context.Context) (_ string, err error) {
 		return "", t.judge(err)
 	}
 	t.connected = true
-	err = t.transact(ctx, t.claim)
+	if err = t.endAbandoned(ctx); err == nil {
+		err = t.transact(ctx, t.claim)
+	}
 	if err != nil {
 		return "", t.judge(err)
 	}
@@ -127,12 +139,28 @@ func (t *Table) Resume(ctx context.Context) (_ string, err error) {
 	return t.cursor, nil
 }
 
+// endAbandoned ends the sessions that a follower of this table has given up, unless the server forbids that.
+func (t *Table) endAbandoned(ctx context.Context) error {
+	const forbidden = "42501"
+	err := t.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, endAbandoned, t.mark())
+		return err
+	})
+	if said, ok := errors.AsType[*pgconn.PgError](err); ok && said.Code == forbidden {
+		return nil
+	}
+	return err
+}
+
+// mark stands for the table in an advisory lock.
+func (t *Table) mark() uint32 { return crc32.ChecksumIEEE([]byte("fletch "+t.name)) >> 1 }
+
 // transact gives up on a connection that has gone silent. So must the server, or that session's locks would stop the next.
 func (t *Table) transact(ctx context.Context, do func(context.Context, pgx.Tx) error) error {
 	patience := t.Patience << t.timeouts
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSilent)
 	defer cancel()
-	begin := fmt.Sprint("BEGIN; SET LOCAL idle_in_transaction_session_timeout = ", patience.Milliseconds())
+	begin := fmt.Sprintf(beginStep, t.mark(), patience.Milliseconds())
 	err := pgx.BeginTxFunc(ctx, t.conn, pgx.TxOptions{BeginQuery: begin}, func(tx pgx.Tx) error { return do(ctx, tx) })
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		t.timeouts++
@@ -180,7 +208,7 @@ func (t *Table) keep(ctx context.Context, tx pgx.Tx, step *Step) error {
 	if err := t.checkStorage(ctx, tx); err != nil {
 		return err
 	}
-	moved, err := tx.Exec(ctx, t.sql(moveCursor), t.cursor, step.Cursor, step.Snapshot, step.CaughtUp, step.Waited)
+	moved, err := tx.Exec(ctx, t.sql(moveCursor), t.cursor, step.Cursor, step.Snapshot, step.CaughtUp, age(step.Asked))
 	if err != nil {
 		return err
 	} else if moved.RowsAffected() == 0 {
@@ -193,6 +221,9 @@ func (t *Table) keep(ctx context.Context, tx pgx.Tx, step *Step) error {
 	}
 	return tx.QueryRow(ctx, t.sql(storageOfTables)).Scan(&t.storage) // a snapshot's steps truncate
 }
+
+// age must be taken after the transaction has begun, since that is the server's now(). The monotonic clock may miss a suspension.
+func age(asked time.Time) time.Duration { return max(time.Since(asked), time.Since(asked.Round(0))) }
 
 type statement struct {
 	text string

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 )
 
 // Read leaves the state as it is if there is no file.
@@ -30,9 +31,21 @@ func Exists(path string) bool {
 	return err == nil
 }
 
+// draftSuffix names the file that Write fills and then renames.
+const draftSuffix = ".new"
+
+// Overwrites reports whether a Write would destroy an open file.
+func Overwrites(path string, file *os.File) bool {
+	open, err := file.Stat()
+	return err == nil && slices.ContainsFunc([]string{path, path + draftSuffix}, func(name string) bool {
+		named, err := os.Stat(name)
+		return err == nil && os.SameFile(open, named)
+	})
+}
+
 // Write replaces the file.
 func Write(path string, state any) error {
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

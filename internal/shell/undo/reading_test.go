@@ -22,6 +22,9 @@ func twoFeeds(t *testing.T, young, old client.FeedPage) *client.Client {
 	routes.HandleFunc("GET /v1/feeds", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, `{"feeds":[{"name":"old","keep_seconds":10},{"name":"young","keep_seconds":20}]}`)
 	})
+	routes.HandleFunc("GET /v1/procedures", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"modules":[{"module":"prices","version":2}]}`)
+	})
 	routes.HandleFunc("POST /v1/feeds/{name}/read", func(w http.ResponseWriter, r *http.Request) {
 		var read client.FeedRead
 		var page client.FeedPage

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -168,8 +169,31 @@ func (r *Revert) gather(ctx context.Context) (map[string]*Key, error) {
 		return nil, ErrMisdated
 	case r.Operation != "" && len(byName) == 0:
 		return nil, fmt.Errorf("no feed has a change to those keys by the operation %s: it made none, or they are no longer kept", r.Operation)
+	case len(byName) == 0:
+		return byName, r.checkConditions(ctx)
 	}
 	return byName, nil
+}
+
+// checkConditions fails if no change could have met them. A token that may not list the modules gets the benefit of the doubt.
+func (r *Revert) checkConditions(ctx context.Context) error {
+	if r.Since.After(time.Now()) {
+		return fmt.Errorf("nothing was reverted, since %s is in the future: check its time zone", r.Since.Format(time.RFC3339))
+	}
+	if r.Module == "" {
+		return nil
+	}
+	modules, err := r.Cluster.Modules(ctx, true)
+	switch i := slices.IndexFunc(modules, func(m client.ModuleInfo) bool { return m.Name == r.Module }); {
+	case hasStatus(err, http.StatusForbidden):
+	case err != nil:
+		return err
+	case i < 0:
+		return fmt.Errorf("nothing was reverted, and no module is called %s", r.Module)
+	case modules[i].Version < r.ModuleVersion:
+		return fmt.Errorf("nothing was reverted, and the module %s has no version %d", r.Module, r.ModuleVersion)
+	}
+	return nil
 }
 
 func (r *Revert) revert(ctx context.Context, k *Key) (Verdict, error) {

@@ -1,7 +1,10 @@
 package undo
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 )
@@ -23,5 +26,22 @@ func TestAChangeThatTheFeedLacksStillStopsARevert(t *testing.T) {
 		if got := k.interrupted(); got != c.interrupted {
 			t.Errorf("%s: %v", name, got)
 		}
+	}
+}
+
+func TestARevertFailsIfNoChangeCouldMeetItsConditions(t *testing.T) {
+	for want, r := range map[string]*Revert{
+		"no module is called prizes": {Module: "prizes"},
+		"has no version 3":           {Module: "prices", ModuleVersion: 3},
+		"is in the future":           {Module: "prices", Scope: Scope{Since: time.Now().Add(time.Hour)}},
+		"<nil>":                      {Module: "prices", ModuleVersion: 2},
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			r.Cluster = twoFeeds(t, client.FeedPage{}, client.FeedPage{})
+			if _, err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("it ends with %v", err)
+			}
+		})
 	}
 }
