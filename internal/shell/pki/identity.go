@@ -29,6 +29,7 @@ type Identity struct {
 	key *Key
 	// self is signed by the proxy itself. It is all that a link needs, so links never wait for a keeper.
 	self      *x509.Certificate
+	lineage   Lineage
 	certified chan struct{} // closed once there is a certificate
 
 	mu           sync.Mutex
@@ -43,18 +44,19 @@ func NewIdentity(key *Key, a *atlas.Atlas) (*Identity, error) {
 	if proxy == nil {
 		return nil, errors.New("this proxy's key is not in its atlas: empty the data folder to join afresh")
 	}
-	lineage, err := lineageOf(a, proxy)
+	lineage := lineageOf(a, proxy)
+	extensions, err := lineage.extensions()
 	if err != nil {
 		return nil, err
 	}
 	template := proxyTemplate(proxy, forever)
-	template.ExtraExtensions = lineage
+	template.ExtraExtensions = extensions
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.private.Public(), key.private)
 	if err != nil {
 		return nil, err
 	}
 	self, err := x509.ParseCertificate(der)
-	return &Identity{id: proxy.ID, key: key, self: self, certified: make(chan struct{}), atlas: a}, err
+	return &Identity{id: proxy.ID, key: key, self: self, lineage: lineage, certified: make(chan struct{}), atlas: a}, err
 }
 
 // proxyTemplate is of no use for serving clients.

@@ -38,6 +38,7 @@ type node struct {
 	logger   *slog.Logger
 	seeds    []string
 	behind   func() bool
+	meets    Newcomers
 	addr     string
 	listener net.Listener
 	removed  chan struct{}
@@ -103,7 +104,7 @@ func (c *cluster) start(n *node, a *atlas.Atlas) {
 	n.Links = must(Start(Config{
 		Identity: certified(c.authority, n.key, a), Atlas: a, Listener: n.listener, Emulate: c.emulate, Seeds: n.seeds, Behind: n.behind,
 		Deliver: deliver, Removed: func() { close(n.removed) }, Admit: n.admit, Answer: n.answer, ReadSnapshot: n.readSnapshot,
-		Refused: func(id object.ProxyID) { n.refused.Store(id, true) }, Log: n.logger,
+		Refused: func(id object.ProxyID) { n.refused.Store(id, true) }, Log: n.logger, Newcomers: n.meets,
 	}))
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -62,15 +63,34 @@ func remindedBy(a *atlas.Atlas, member object.ProxyID) (share []*atlas.Proxy) {
 // meetSponsored is acceptor.meetSponsored for a proxy that this one has dialed. It reports whether that is a sponsored one.
 func (d *dialer) meetSponsored(s *session) bool {
 	a, _ := d.table.currentAtlas()
-	if d.newcomers == nil || !pki.Sponsored(a, s.ConnectionState()) {
+	if d.newcomers != nil && pki.LineageFallsShort(a, s.ConnectionState()) {
+		s.askLineage(a)
+	}
+	if d.newcomers == nil || !s.sponsored(a) {
 		return false
 	}
 	id, _ := pki.Recognize(a, s.ConnectionState())
 	a = d.fetcher.reportSponsored(d.newcomers, s, id)
-	if pki.Sponsored(a, s.ConnectionState()) && d.handshaker.greet(s, wantAtlas) == nil {
+	if s.sponsored(a) && d.handshaker.greet(s, wantAtlas) == nil {
 		offer(d.newcomers, readAtlas(s, id))
 	}
 	return true
+}
+
+// askLineage fetches the other end's whole lineage. That may be anybody, so the request tells it nothing.
+func (s *session) askLineage(a *atlas.Atlas) {
+	if binary.Write(s, binary.BigEndian, hello{Kind: wantLineage}) != nil {
+		return
+	}
+	unproved := s.socket.unproved
+	s.socket.unproved = false            // ReadLineage has its own bounds
+	s.lineage, _ = pki.ReadLineage(s, a) // without one, it stays a stranger
+	s.socket.unproved = unproved
+}
+
+// sponsored reports whether the other end has proved that it joined, though an atlas lacks it.
+func (s *session) sponsored(a *atlas.Atlas) bool {
+	return pki.Sponsored(a, s.ConnectionState()) || s.lineage.Proves(a, s.ConnectionState())
 }
 
 // reportSponsored tells the core of a sponsored proxy, and returns the atlas that members have then had time to bring.
