@@ -1,6 +1,6 @@
-# Bug 1485: an old disk can still bring an erased value back, after wrong clocks or in a recovery
+# Bug 1485: an old disk brought an erased value back after wrong clocks
 
-State: open
+State: fixed
 
 Found by: a review of the fix of [bug 1040](bug-1040-old-disk-serves-erased-value.md). It has not been tried on real processes
 
@@ -9,7 +9,11 @@ Such a disk also brings a value back if a recovery takes it for a shelf's best s
 
 **Cause.** The ledger covers only changes that are dated before the erasure's end. A recovery knows only the erasures that are in the atlas.
 
-**Why it is open.** Going by versions alone would hide new values for good if an erasure names too high a version, or if versions repeat after a shelf has gone on from old disks.
-Keepers could tell the latest date that they have erased, but not that of a change which they had dropped.
+**Fix.** A receipt stays until its date has come, so the receipts show which future dates are in use, even if feeds have dropped their changes.
+Proxies tell each other those as they agree on an erasure, and its entry in the ledger covers them too (`erasure/misdated.go`). The recovery is [bug 1666](bug-1666-a-recovery-revives-an-erased-value.md), which is open.
 
-**Test.** `TestAnOldDiskBringsBackNoMisdatedChange` is expected to fail.
+**What lost.** Going by versions alone would hide new values for good if an erasure names too high a version, or if versions repeat after a shelf has gone on from old disks.
+
+**Test.** `TestAnOldDiskBringsBackNoMisdatedChange`.
+
+**Cost.** In those two cases, a new value is hidden if it bears one of the dates that the wrong clocks had shown.

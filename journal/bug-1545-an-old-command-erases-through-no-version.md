@@ -1,6 +1,6 @@
 # Bug 1545: an old disk serves a value that 4fe11fcb's command has erased
 
-State: open
+State: fixed
 
 Found by: a test of the fixes of erasure from outside
 
@@ -8,6 +8,9 @@ Found by: a test of the fixes of erasure from outside
 
 **Cause.** That command does not ask for the key's last version. If feeds have dropped the key's delete, it erases through version 0.
 
-**Why it is open.** A proxy could raise that version, but the key may have a new value by then, which must stay. It would have to learn a version and the key's absence at one moment. That has not been tried.
+**Fix.** For version 0, the proxy learns the key's last version and then reads the key. If that is absent or has a later value, it erases through that version. Otherwise it refuses.
+Any other version is taken at its word. The old command names one that is too low if feeds have an earlier change of the key, and have dropped its last.
 
-**Test.** `TestAnOldDiskBringsBackNoValueThatWasErasedThroughNoVersion` is expected to fail.
+**Test.** `TestAnErasureThroughNoVersionCoversAllOfADeletedKeysValues`.
+
+**Cost.** Two reads for such an erasure, which now needs the key's holder.

@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // lastVersion is 0 if the proxy cannot tell it.
@@ -63,7 +64,17 @@ func TestAProxyWithoutRoomForWatchesTellsAKeysLastVersion(t *testing.T) {
 	s.require(got == want, "it tells %d for %d", got, want)
 }
 
-func TestARecoveryRevivesNoValueThatIsBeingErased(t *testing.T) {
+func TestARecoveryRevivesNoValueThatIsBeingErased(t *testing.T) { recoverAfterErasure(t, false) }
+
+func TestARecoveryRevivesNoValueWhoseErasureHasEnded(t *testing.T) {
+	if knownbug.Fails(t, 1666, `erased\S* is `) {
+		return
+	}
+	recoverAfterErasure(t, true)
+}
+
+// recoverAfterErasure has survivors that lack a key's delete, as old disks would.
+func recoverAfterErasure(t *testing.T, ended bool) {
 	s := newLostShelf(t, 1)
 	erased, other := s.keyIn("erased", true), s.keyIn("other", true)
 	last := s.put("osaka-1", erased, "1")
@@ -74,6 +85,9 @@ func TestARecoveryRevivesNoValueThatIsBeingErased(t *testing.T) {
 	s.put("osaka-1", erased, "")
 	for _, e := range []atlas.Erasure{{Key: erased, Through: last}, {Key: other, Through: earlier}} {
 		s.require(s.Command(s.bystander, atlas.Command{Erase: &e}).Status == object.Succeeded, "%s is not erased", e.Key)
+	}
+	if ended {
+		s.require(s.Command(s.bystander, atlas.Command{EndErasures: s.atlas.Version}).Status == object.Succeeded, "the erasures do not end")
 	}
 	crashAll(s.voters[:3])
 	s.declareLost()

@@ -59,3 +59,20 @@ func TestAReceiptOfTheFutureLosesItsValueInTimeAndStillStopsARepeat(t *testing.T
 		s.Succeeded(s.Do(home, fresh))
 	}, story.ReceiptsFor(kept))
 }
+
+func TestAProxyRemembersAReceiptOfTheFutureThatHasLeftIt(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		op := s.WriteOp(key, "1")
+		op.ID = object.NewOpID(op.ID.Time()+object.MaxLead/2, 1, 0)
+		s.Succeeded(s.Do("osaka-2", op))
+		s.MustPut("seoul-2", key, "2")
+		var all []*shelf.Remnants
+		for _, r := range s.Machine("osaka-2").Core().Remnants() {
+			all = append(all, r.Remnants)
+		}
+		if given := shelf.Search(all, nil, 0).Given; len(given) != 1 || !given[int64(op.ID.Time())/1000] {
+			t.Errorf("it remembers the seconds %v", given)
+		}
+	}, story.Pull)
+}

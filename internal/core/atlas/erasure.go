@@ -19,8 +19,8 @@ type Erasure struct {
 	Key object.Key
 	// Through is the last version that is to go. The key may be used again.
 	Through object.Version
-	// Until is set only outside the atlas, for one that has ended. Later changes stay even if Through, which may be any number, is beyond them.
-	Until object.Millis `msg:"-"`
+	// Dates is set only outside the atlas, for one that has ended. Changes of other dates stay even if Through, which may be any number, is beyond them.
+	Dates *object.Dates `msg:"-"`
 }
 
 // LastErasure is the ID of the newest erasure, or 0.

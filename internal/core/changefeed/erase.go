@@ -39,7 +39,7 @@ func (e eraser) add(erasure atlas.Erasure) {
 
 func (e eraser) covers(c *Change, at object.Millis) bool {
 	for _, erasure := range e[string(c.Key)] {
-		if c.Version <= erasure.Through && (erasure.Until == 0 || at <= erasure.Until) {
+		if c.Version <= erasure.Through && (erasure.Dates == nil || erasure.Dates.Has(at)) {
 			return true
 		}
 	}

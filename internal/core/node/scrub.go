@@ -11,12 +11,12 @@ type Remnants struct {
 	InTouch bool
 }
 
-// Remnants captures every replica of a shelf.
+// Remnants captures every replica of a shelf, and what those have given away.
 func (n *Node) Remnants() (all []Remnants) {
 	for _, s := range n.replicas.shelves {
 		all = append(all, Remnants{s.state.Remnants(), s.inTouch()})
 	}
-	return all
+	return append(all, Remnants{shelf.RemnantsOfGiven(n.env.Given), true})
 }
 
 // Scrub has every replica of a shelf forget the log that it has applied, in memory and

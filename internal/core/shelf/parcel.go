@@ -51,7 +51,13 @@ func (s *State) give(g *Give) {
 	t.Outbox = append(t.Outbox, parcel)
 	parcel.weight = before - s.bytes
 	s.bytes = before // the objects count until the parcel is forgotten
+	if s.onGive != nil {
+		s.onGive(parcel.Objects)
+	}
 }
+
+// OnGive has a function told of the objects that leave. Copies of the state tell nobody.
+func (s *State) OnGive(tell func([]*object.Object)) { s.onGive = tell }
 
 func (s *State) take(p *Parcel) {
 	t := s.lane(Lane{p.Giver, p.Express})

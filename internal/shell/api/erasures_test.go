@@ -1,9 +1,26 @@
 package api
 
 import (
+	"net/http"
+	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
 func (f *fake) LastVersion(object.Key, time.Duration) (object.Version, bool) { return 7, true }
+
+func TestAnErasureThroughNoVersionCoversAllOfADeletedKeysValues(t *testing.T) {
+	h := start(t, Config{})
+	h.edit(func(a *atlas.Atlas) { a.Format.InUse = atlas.FeedsSince })
+	h.values["live"] = object.Value{Version: 7, JSON: []byte("1")}
+	h.values["again"] = object.Value{Version: 8, JSON: []byte("1")}
+	h.expect(h.send("POST /v1/erasures", `{"key":"live","through_version":0}`), http.StatusBadRequest, "has a value")
+	for _, key := range []string{"gone", "again"} {
+		h.expect(h.send("POST /v1/erasures", `{"key":"`+key+`","through_version":0}`), http.StatusOK, "")
+	}
+	if all := h.Atlas().Erasures; len(all) != 2 || all[0].Through != 7 || all[1].Through != 7 {
+		t.Errorf("the erasures are %+v", all)
+	}
+}

@@ -1290,7 +1290,7 @@ components:
       properties:
         id: {type: integer, readOnly: true}
         key: {type: string}
-        through_version: {type: integer, description: "That of its delete, as a feed tells it. Later values stay."}
+        through_version: {type: integer, description: "That of its delete, as a feed tells it. Later values stay. For an absent key, 0 stands for all that it has had."}
     Feed:
       type: object
       additionalProperties: false

@@ -51,14 +51,19 @@ func (c *erasedCopies) replace(id object.ShelfID, dir string) func(*backup.Entry
 	}
 }
 
-// without passes on a merge's entries without the erased values. Their keys count as lost, since they may have been used again.
-func (c *erasedCopies) without(yield func(*backup.Entry) error, lost func(object.Key)) func(*backup.Entry) error {
+// without passes on a merge's entries without the values that are erased, or that some erasures are under way for.
+// Their keys count as lost, since they may have been used again.
+func (c *erasedCopies) without(underWay []atlas.Erasure, yield func(*backup.Entry) error, lost func(object.Key)) func(*backup.Entry) error {
 	erased := map[keyVersion]bool{}
 	for _, found := range c.found {
 		maps.Copy(erased, found)
 	}
+	through := map[object.Key]object.Version{}
+	for _, e := range underWay {
+		through[e.Key] = e.Through
+	}
 	return func(e *backup.Entry) error {
-		if !erased[keyVersion{e.Key, e.Version}] {
+		if !erased[keyVersion{e.Key, e.Version}] && (len(e.Value) == 0 || e.Version > through[e.Key]) {
 			return yield(e)
 		}
 		lost(e.Key)

@@ -166,6 +166,6 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 			losses.Names = append(losses.Names, key)
 		}
 	}
-	manifest, err := w.finish(whole.Merge(s.erased.without(w.add, lost), lost))
+	manifest, err := w.finish(whole.Merge(s.erased.without(a.Erasures, w.add, lost), lost))
 	return manifest, losses, err
 }

@@ -169,3 +169,12 @@ func TestAFolderThatStoppedEarlyHidesNoLossFromASalvage(t *testing.T) {
 		}
 	}
 }
+
+func TestASalvageHasNoValueThatIsBeingErased(t *testing.T) {
+	a := &atlas.Atlas{Format: format.At(2), Shelves: []atlas.Shelf{{ID: 1, State: atlas.Open}}}
+	a.Erasures = []atlas.Erasure{{Key: "erased", Through: 5}, {Key: "again", Through: 4}}
+	stale := replicaWith(1, 1, nil, &object.Object{Key: "again", Value: []byte("1"), Version: 5}, &object.Object{Key: "erased", Value: []byte("1"), Version: 5})
+	if _, values := salvageOf(t, a, stale); !maps.Equal(values, map[string]int{"again": 1}) {
+		t.Errorf("it has %v", values)
+	}
+}

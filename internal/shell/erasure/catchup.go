@@ -151,7 +151,8 @@ func (s *Service) finish(a *atlas.Atlas, through atlas.Version) error {
 	var entries []entry
 	for _, e := range a.Erasures {
 		if e.ID <= through {
-			entries = append(entries, entry{ID: e.ID, Key: e.Key, Through: e.Through, DoneAt: max(s.Now(), e.At), DoneIn: a.Version})
+			at := max(s.Now(), e.At)
+			entries = append(entries, entry{ID: e.ID, Key: e.Key, Through: e.Through, DoneAt: at, DoneIn: a.Version, Misdated: s.misdated.after(s.Now())})
 		}
 	}
 	next := s.ledger.Load().with(entries, 0)

@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -83,6 +84,7 @@ type Service struct {
 	// scrubbed is when the last scrub began, and restUntil when the next may.
 	scrubbed, restUntil time.Time
 	receipts            *receiptWaits
+	misdated            misdated
 	// ledger is replaced only by catchUp until that has closed caughtUp, and from then on only by finish.
 	ledger   atomic.Pointer[ledger]
 	caughtUp chan struct{}
@@ -96,6 +98,9 @@ func New(config Config) *Service {
 		s.Log.Warn("cannot read which erasures this disk has had; other proxies will tell, and they are done again", "error", err)
 	}
 	s.ledger.Store(l)
+	if n := len(l.Entries); n > 0 {
+		s.misdated.add(l.Entries[n-1].Misdated)
+	}
 	return s
 }
 
@@ -196,7 +201,10 @@ func (s *Service) search(due []atlas.Erasure, now object.Millis) (finds shelf.Fi
 		runtimetune.BorrowProc()
 		defer runtimetune.ReturnProc()
 		finds = shelf.Search(states, due, now+object.MaxLead)
-		s.receipts.see(due, finds.Seconds, now)
+		seen := maps.Clone(finds.Seconds)
+		maps.Copy(seen, finds.Given)
+		s.receipts.see(due, seen, now)
+		s.misdated.see(finds.Late, object.Millis(s.Proxy.Atlas().Settings.Receipts.Milliseconds()))
 	}
 	return finds, inTouch
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 const (
@@ -40,13 +39,14 @@ type proxy struct {
 	state   *shelf.State
 	file    string
 	silent  bool
+	given   []int64
 }
 
 func (p *proxy) Atlas() *atlas.Atlas       { return p.cluster.atlas }
 func (p *proxy) Freshness() node.Freshness { return node.CaughtUp }
 
 func (p *proxy) Remnants() ([]node.Remnants, bool) {
-	return []node.Remnants{{Remnants: p.state.Remnants(), InTouch: true}}, true
+	return []node.Remnants{{Remnants: p.state.Remnants(), InTouch: true}, {Remnants: shelf.RemnantsOfGiven(p.given), InTouch: true}}, true
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -344,27 +344,13 @@ func TestNoProxyScrubsWhileAReceiptCouldStillComeToIt(t *testing.T) {
 }
 
 func TestAnErasureWaitsForAReceiptThatMovesBetweenFirstLooks(t *testing.T) {
-	if knownbug.Fails(t, 1484, "though the receipt is there") {
-		return
-	}
 	c := newCluster(t)
+	c.proxies[0].given = []int64{secondOf(c.now + 200_000)}
 	c.begin("k") // the second proxy has looked before the move, and the first after it
 	c.proxies[1].hold(c.now + 200_000)
 	c.now += kept
 	if c.anyScrubs() {
 		t.Error("one scrubs, though the receipt is there")
-	}
-}
-
-func TestAnOldDiskBringsBackNoMisdatedChange(t *testing.T) {
-	if knownbug.Fails(t, 1485, "still has the value") {
-		return
-	}
-	c := newCluster(t)
-	record, _ := (&changefeed.Record{At: c.now + day, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
-	c.erase("k")
-	if bytes.Contains(c.proxies[0].service.Mask(record), []byte(secret)) {
-		t.Error("a change that is dated a day too late still has the value")
 	}
 }
 
@@ -391,15 +377,21 @@ func TestAnErasureHidesItsObjectsInEarlierSnapshotsFromItsBeginning(t *testing.T
 	}
 }
 
-func TestAnOldDiskBringsBackNoValueThatWasErasedThroughNoVersion(t *testing.T) {
-	if knownbug.Fails(t, 1545, "still has the value") {
-		return
-	}
+func TestAnOldDiskBringsBackNoMisdatedChange(t *testing.T) {
 	c := newCluster(t)
-	record, _ := (&changefeed.Record{At: c.now - day, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
-	c.through = 0
-	c.erase("k")
-	if bytes.Contains(c.proxies[0].service.Mask(record), []byte(secret)) {
-		t.Error("a change from a day before the erasure still has the value")
+	date := c.now + day
+	silent, _ := new(object.Outcome).MarshalMsg(nil)
+	stub := &object.Object{Key: "k", Receipts: []object.Receipt{{ID: object.NewOpID(date, 1, 2), Outcome: silent}}}
+	c.proxies[1].state.Apply(&shelf.Change{Take: &shelf.Parcel{Giver: 2, Taker: 1, Number: 1, Objects: []*object.Object{stub}}})
+	id := c.begin("k")
+	c.now += kept
+	if !c.anyScrubs() || c.proxies[0].service.finish(c.atlas, id) != nil {
+		t.Fatal("the erasure does not end")
+	}
+	for at, want := range map[object.Millis]bool{date: false, c.now + 1: true, date + 2*kept: true} {
+		record, _ := (&changefeed.Record{At: at, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
+		if got := bytes.Contains(c.start(0).Mask(record), []byte(secret)); got != want {
+			t.Errorf("whether a change of %d ms after the erasure has its value is %v", at-c.now, got)
+		}
 	}
 }

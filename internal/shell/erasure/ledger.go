@@ -40,6 +40,8 @@ type entry struct {
 	// DoneAt and DoneIn are the time and the atlas at which some proxy had done it. It does not concern later changes and cuts.
 	DoneAt object.Millis `json:"done_at"`
 	DoneIn atlas.Version `json:"done_in"`
+	// Misdated are the later dates that earlier changes may bear.
+	Misdated []object.Span `json:"misdated,omitempty"`
 }
 
 func (l *ledger) last() atlas.Version {
@@ -57,7 +59,7 @@ func after(entries []entry, id atlas.Version) []entry {
 func erasuresOf(entries []entry) []atlas.Erasure {
 	erasures := make([]atlas.Erasure, len(entries))
 	for i, e := range entries {
-		erasures[i] = atlas.Erasure{ID: e.ID, Key: e.Key, Through: e.Through, Until: e.DoneAt}
+		erasures[i] = atlas.Erasure{ID: e.ID, Key: e.Key, Through: e.Through, Dates: &object.Dates{Through: e.DoneAt, Later: e.Misdated}}
 	}
 	return erasures
 }

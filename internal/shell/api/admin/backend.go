@@ -23,6 +23,8 @@ type Backend interface {
 	FollowUps(q node.FollowUpQuery, timeout time.Duration) node.FollowUpPage
 	DropFollowUps(choice node.FollowUpChoice, timeout time.Duration) node.Dropped
 	Outcome(id object.OpID, first object.Key, timeout time.Duration) node.Answer
+	// LastVersion is that of node.Node.
+	LastVersion(key object.Key, timeout time.Duration) (_ object.Version, known bool)
 	// CommandSince is Command for a request that may be as old as an earlier version of the atlas.
 	CommandSince(c atlas.Command, since atlas.Version, timeout time.Duration) node.CommandResult
 	// NewestAtlas succeeds once Atlas has every version that was agreed before the call.

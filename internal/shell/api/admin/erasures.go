@@ -5,6 +5,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
@@ -17,6 +18,13 @@ func (s *Handlers) Erase(x *Request) *problem.Problem {
 	key, err := object.ParseKey(spec.Key)
 	if err != nil || spec.ID != 0 {
 		return problem.Invalid.Because("an erasure has a valid key, and through_version")
+	}
+	if spec.ThroughVersion == 0 {
+		last, p := s.lastOfAbsent(x, key)
+		if p != nil {
+			return p
+		}
+		spec.ThroughVersion = uint64(last)
 	}
 	subject := spec.Key
 	if s.hasSecret(subject) { // a key may have any shape, and must still be erased
@@ -32,4 +40,17 @@ func (s *Handlers) Erase(x *Request) *problem.Problem {
 		}
 	}
 	return x.AnswerWith(spec)
+}
+
+// lastOfAbsent returns a version that covers all the values which a deleted key has had, and none that it still has.
+// The command of 4fe11fcb knows none once feeds have dropped the delete.
+func (s *Handlers) lastOfAbsent(x *Request, key object.Key) (object.Version, *problem.Problem) {
+	last, known := s.backend.LastVersion(key, x.Timeout/2)
+	switch now := s.backend.Read(key, node.Reader{}, x.Timeout/2).Outcome; {
+	case !known || now.Status != object.Succeeded:
+		return 0, problem.Unavailable.Because("the key's holder could not be reached in time")
+	case len(now.Got[0].JSON) > 0 && now.Got[0].Version <= last:
+		return 0, problem.Invalid.Because("the key has a value: delete it first, or name a through_version")
+	}
+	return last, nil
 }
