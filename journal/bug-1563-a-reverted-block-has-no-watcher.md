@@ -1,6 +1,6 @@
 # Bug 1563: a reverted block no longer watches its prices
 
-State: open
+State: fixed
 
 Found by: a test of the fix of [bug 1510](bug-1510-a-watcher-misses-changes-of-prices.md) from outside
 
@@ -8,6 +8,16 @@ Found by: a test of the fix of [bug 1510](bug-1510-a-watcher-misses-changes-of-p
 
 **Cause.** `watch_prices` ends when it finds a block that does not lend. A revert brings the loans back, and only `open_block` starts a watcher.
 
-**Options.** None was tried. The watcher could go on until its block has been closed, but would then outlive one that is deleted.
+The same followed if the block was deleted, or was put with another `opening` or fewer `regions`. And a revert of `close_block` reopened allotments whose watcher had rightly ended.
 
-**Test.** `TestARevertedBlockGoesOnWatchingItsPrices` is expected to fail.
+**Fix.** It is the allotments that charge, so they decide when a watcher ends. One that finds its block not lending asks each of them in turn, and goes on if any is open by its opening. It keeps its own list of regions.
+An allotment also counts its writes. If that count is not its version, something else has put it there, so it sends buyers to the block until `open_block` is called again.
+
+A watcher that never ends would outlive every sale. One for each allotment would name it together with the book, and so move one of them. Asking all regions at once would divide the watcher's allowance.
+
+**Tests.** The last three in `allot_test.star`, which `TestTheProcedures` runs.
+
+**Cost.** A follow-up that only reads for each region, when a block closes or is opened again. A number in each allotment. A misspelt region has more failed follow-ups.
+A restore makes versions jump too, so after one the block serves all checkouts until it is opened again.
+
+**Not covered.** A block that is spoilt while all its first grants are held up for over 5 s, since no allotment is then open to keep the watcher.

@@ -237,3 +237,42 @@ def test_a_block_follows_any_number_of_changes(t):
         t.put(PRICES, t.get(PRICES) | {"tiers": [price]})
         t.advance(seconds = 5)
         t.equal(t.get(copy("sydney"))["tiers"], [price])
+
+def spoil(t, how):
+    """Makes one of six mistakes with the block."""
+    block = t.get(BLOCK)
+    if how == 5:
+        t.delete(BLOCK)
+    else:
+        t.put(BLOCK, [{"free": SEATS}, 7, block | {"regions": ""}, block | {"opening": 9}, block | {"loans": 0, "percent": 0}][how])
+
+def test_prices_arrive_while_a_block_is_spoilt_and_after_its_revert(t):
+    block = t.get(BLOCK)
+    for how in range(6):
+        spoil(t, how)
+        t.put(PRICES, t.get(PRICES) | {"tiers": [100 + how]})
+        t.advance(seconds = 5)
+        t.equal([t.get(copy(region))["tiers"][0] for region in REGIONS], [100 + how] * 3)
+        t.put(BLOCK, block)
+    t.put(PRICES, t.get(PRICES) | {"tiers": [9500]})
+    expect_price(t, 9500)
+
+def test_an_allotment_that_a_revert_has_opened_charges_no_old_price(t):
+    earlier = {key: t.get(key) for key in [BLOCK] + [allotment(region) for region in REGIONS]}
+    t.call("allot.close_block", write = [BLOCK])
+    t.advance(minutes = 1)
+    for key, value in earlier.items():
+        t.put(key, value)
+    t.put(PRICES, t.get(PRICES) | {"tiers": [9500]})
+    expect_price(t, 9500)
+    t.call("allot.open_block", write = [BLOCK], read = [COUNTER, PRICES])
+    t.advance()
+    before = t.version(BLOCK)
+    t.equal(buy(t, "sydney", 1).result["total"], 9500)
+    t.equal(t.version(BLOCK), before)
+
+def test_a_watcher_ends_when_its_block_and_allotments_are_deleted(t):
+    for key in [BLOCK] + [allotment(region) for region in REGIONS]:
+        t.delete(key)
+    t.advance(seconds = 5)
+    t.equal(t.pending(), [])
