@@ -1,6 +1,6 @@
 # Bug 1565: an import still takes some headers for rows
 
-State: open
+State: fixed
 
 Found by: a test of the fix of [bug 1426](bug-1426-an-import-takes-a-header-for-a-row.md) from outside
 
@@ -8,6 +8,10 @@ Found by: a test of the fix of [bug 1426](bug-1426-an-import-takes-a-header-for-
 
 **Cause.** A second header is known only by all the columns' names, or those of the key in their places, in the same spelling.
 
-**Options.** None was tried. All the names together could be compared whatever their case. The key's name in any place would refuse more real rows.
+**Fix.** A row stops the import if it has the key's names in any places. Their case does not count if it names two columns or more.
 
-**Test.** `TestAHeaderInAnotherCaseOrPlaceIsNoRow` is expected to fail.
+**Test.** `TestAHeaderInAnotherCaseOrPlaceIsNoRow`.
+
+**Cost.** If any cell of a real row is spelt like the key's only column, that column must be renamed.
+
+**What no rule can tell.** Below `id,name`, the line `ID,Indonesia` is a country in one user's file, and the header of a table of Indonesian prices in another's. It is taken for a row.

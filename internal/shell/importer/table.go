@@ -208,12 +208,18 @@ func withoutEmptyEnd(cells []string) []string {
 	return cells
 }
 
-// isOtherHeader reports whether a row has all the columns' names, or those of the key in their places. The rows after it would get wrong fields.
-// Spelling counts here, since "ID" is a country.
+// isOtherHeader reports whether a row names the key's columns, in any places. The rows after it would get wrong fields.
+// If it names only one column, that must be spelt as the header or the user has it, since "ID" is a country.
 func (t *table) isOtherHeader(cells []string) bool {
-	lacks := func(name string) bool { return name != "" && !slices.Contains(cells, name) }
-	differs := func(i int) bool { return i >= len(cells) || cells[i] != t.header[i] && cells[i] != t.columns[i] }
-	return !slices.ContainsFunc(t.header, lacks) || !slices.ContainsFunc(t.keyColumns, differs)
+	misspelt := func(i int) bool { return !slices.Contains(cells, t.header[i]) && !slices.Contains(cells, t.columns[i]) }
+	if !slices.ContainsFunc(t.keyColumns, misspelt) {
+		return true
+	}
+	if slices.ContainsFunc(t.keyColumns, func(i int) bool { return columnNamed(cells, t.header[i]) < 0 }) {
+		return false
+	}
+	named := slices.DeleteFunc(slices.Clone(t.header), func(name string) bool { return name == "" || columnNamed(cells, name) < 0 })
+	return len(named) > 1
 }
 
 var totals = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum):?$`)

@@ -1,22 +1,22 @@
 package importer
 
 import (
+	"strings"
 	"testing"
-
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestAHeaderInAnotherCaseOrPlaceIsNoRow(t *testing.T) {
-	if knownbug.Fails(t, 1565, `a header is imported`) {
-		return
-	}
-	for header, table := range map[string]string{"ID": "id,name,price\n1,a,5\nID,Price,Name\n2,6,b\n", "price": "Id,Summer Fest\nprice,id\n5,a\n"} {
-		_, err := importsTo(t, table, func(key, value string) bool {
-			if key == header {
-				t.Errorf("a header is imported as %s", value)
-			}
-			return true
-		})().Run(t.Context())
-		t.Log("it ends with", err)
+	for table, stops := range map[string]bool{
+		"id,name,price\n1,a,5\nID,Price,Name\n2,6,b\n": true,
+		"id,name,price\n1,a,5\nCost,ID,Name\n6,2,b\n":  true,
+		"Id,Summer Fest\nprice,id\n5,a\n":              true,
+		"Id,Summer Fest\nHall,A\nprice,id\n5,a\n":      true,
+		"id,name\nID,Indonesia\n":                      false,
+		"id,country\n1,ID\n":                           false,
+	} {
+		_, err := importsTo(t, table, func(string, string) bool { return true })().Run(t.Context())
+		if (err != nil) != stops || stops && !strings.Contains(err.Error(), "looks like a header") {
+			t.Errorf("%q ends with %v", table, err)
+		}
 	}
 }
