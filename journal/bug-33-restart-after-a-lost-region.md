@@ -40,8 +40,8 @@ So this bound is not the model's, which has only two old disks. It holds only if
 
 That holds for any credential that can be revoked: `TestThreeOldDisksInABareMajorityLetNoRevokedTokenRepairAnything`.
 
-**Not a bound:** two restarts together once the lost proxies have been removed. That is [bug 1470](bug-1470-a-removed-voter-is-waited-for.md).
-Nor is one restart long after the loss, where no proxy is free to be a fourth voter: [bug 1551](bug-1551-one-restart-without-a-fourth-voter.md).
+**Not a bound:** two restarts together once the lost proxies have been removed. That was [bug 1470](bug-1470-a-removed-voter-is-waited-for.md).
+Nor is one restart after that removal, where no proxy is free to be a fourth voter: [bug 1551](bug-1551-one-restart-without-a-fourth-voter.md).
 
 ## Options that lost
 | Option | Why |

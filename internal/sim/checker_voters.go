@@ -63,7 +63,7 @@ func votesThroughout(log replica.Saved, id object.ProxyID) bool {
 		_, joint := change.EnterJoint()
 		outgoing = joint && incoming
 		for _, single := range change.GetChanges() {
-			if single.GetNodeId() == uint64(id) {
+			if single.GetNodeId() == uint64(id) && single.GetType() != raftpb.ConfChangeUpdateNode {
 				incoming = single.GetType() == raftpb.ConfChangeAddNode
 			}
 		}

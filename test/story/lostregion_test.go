@@ -11,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -150,17 +149,13 @@ func TestNothingShowsWhetherAPowerCutThatErasedARegionLostAWrite(t *testing.T) {
 }
 
 func TestAPowerCutEndsByItselfLongAfterALostRegionWasRemoved(t *testing.T) {
-	if knownbug.Fails(t, 1470, `objects are refused, though every member is back`) {
-		return
-	}
+	t.Parallel()
 	restartLongAfterARemoval(t, 2, "osaka", "seoul")
 }
 
 // No proxy is free to be a further voter.
 func TestOneRestartEndsByItselfLongAfterOneOfThreeProxiesWasRemoved(t *testing.T) {
-	if knownbug.Fails(t, 1551, `objects are refused, though every member is back`) {
-		return
-	}
+	t.Parallel()
 	restartLongAfterARemoval(t, 1, "seoul")
 }
 

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "85a796c20b282e39"
+const goldenDigest = "862e73fbdf939552"

@@ -53,7 +53,7 @@ func (g *Group) Acknowledged(id object.ProxyID, index uint64) bool {
 func (g *Group) Decisive(id object.ProxyID, index uint64) bool {
 	holds := func(voter object.ProxyID) bool { return g.Acknowledged(voter, index) }
 	voters := g.config.Voters
-	return g.steady() && slices.Contains(voters, id) && !holds(id) && count(voters, holds) >= len(voters)/2
+	return g.steady() && slices.Contains(voters, id) && !g.config.bars(id) && !holds(id) && count(voters, holds) >= len(voters)/2
 }
 
 // Decide is called on a follower after the leader of a term has found it Decisive for an entry.

@@ -8,132 +8,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
-	for za0001 := range z.Voters {
-		o, err = z.Voters[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Voters", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Outgoing)))
-	for za0002 := range z.Outgoing {
-		o, err = z.Outgoing[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Outgoing", za0002)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Learners)))
-	for za0003 := range z.Learners {
-		o, err = z.Learners[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Learners", za0003)
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.Plan)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voters")
-		return
-	}
-	if cap(z.Voters) >= int(zb0002) {
-		z.Voters = (z.Voters)[:zb0002]
-	} else {
-		z.Voters = make([]object.ProxyID, zb0002)
-	}
-	for za0001 := range z.Voters {
-		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Voters", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Outgoing")
-		return
-	}
-	if cap(z.Outgoing) >= int(zb0003) {
-		z.Outgoing = (z.Outgoing)[:zb0003]
-	} else {
-		z.Outgoing = make([]object.ProxyID, zb0003)
-	}
-	for za0002 := range z.Outgoing {
-		bts, err = z.Outgoing[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outgoing", za0002)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Learners")
-		return
-	}
-	if cap(z.Learners) >= int(zb0004) {
-		z.Learners = (z.Learners)[:zb0004]
-	} else {
-		z.Learners = make([]object.ProxyID, zb0004)
-	}
-	for za0003 := range z.Learners {
-		bts, err = z.Learners[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Learners", za0003)
-			return
-		}
-	}
-	z.Plan, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Plan")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Config) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Voters {
-		s += z.Voters[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Outgoing {
-		s += z.Outgoing[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Learners {
-		s += z.Learners[za0003].Msgsize()
-	}
-	s += msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -322,6 +196,132 @@ func (z *Vote) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *firstConfig) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o, err = z.Voters[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outgoing)))
+	for za0002 := range z.Outgoing {
+		o, err = z.Outgoing[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outgoing", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Learners)))
+	for za0003 := range z.Learners {
+		o, err = z.Learners[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Learners", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Plan)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstConfig) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voters")
+		return
+	}
+	if cap(z.Voters) >= int(zb0002) {
+		z.Voters = (z.Voters)[:zb0002]
+	} else {
+		z.Voters = make([]object.ProxyID, zb0002)
+	}
+	for za0001 := range z.Voters {
+		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outgoing")
+		return
+	}
+	if cap(z.Outgoing) >= int(zb0003) {
+		z.Outgoing = (z.Outgoing)[:zb0003]
+	} else {
+		z.Outgoing = make([]object.ProxyID, zb0003)
+	}
+	for za0002 := range z.Outgoing {
+		bts, err = z.Outgoing[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outgoing", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Learners")
+		return
+	}
+	if cap(z.Learners) >= int(zb0004) {
+		z.Learners = (z.Learners)[:zb0004]
+	} else {
+		z.Learners = make([]object.ProxyID, zb0004)
+	}
+	for za0003 := range z.Learners {
+		bts, err = z.Learners[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Learners", za0003)
+			return
+		}
+	}
+	z.Plan, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Plan")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstConfig) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Voters {
+		s += z.Voters[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Outgoing {
+		s += z.Outgoing[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Learners {
+		s += z.Learners[za0003].Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *firstSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -376,6 +376,191 @@ func (z *firstSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *firstSnapshot) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Config.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since3Config) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o, err = z.Voters[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outgoing)))
+	for za0002 := range z.Outgoing {
+		o, err = z.Outgoing[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outgoing", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Learners)))
+	for za0003 := range z.Learners {
+		o, err = z.Learners[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Learners", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Plan)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Barred)))
+	for za0004 := range z.Barred {
+		o, err = z.Barred[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Barred", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Excused)))
+	for za0005 := range z.Excused {
+		o, err = z.Excused[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Excused", za0005)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since3Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voters")
+		return
+	}
+	if cap(z.Voters) >= int(zb0002) {
+		z.Voters = (z.Voters)[:zb0002]
+	} else {
+		z.Voters = make([]object.ProxyID, zb0002)
+	}
+	for za0001 := range z.Voters {
+		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outgoing")
+		return
+	}
+	if cap(z.Outgoing) >= int(zb0003) {
+		z.Outgoing = (z.Outgoing)[:zb0003]
+	} else {
+		z.Outgoing = make([]object.ProxyID, zb0003)
+	}
+	for za0002 := range z.Outgoing {
+		bts, err = z.Outgoing[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outgoing", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Learners")
+		return
+	}
+	if cap(z.Learners) >= int(zb0004) {
+		z.Learners = (z.Learners)[:zb0004]
+	} else {
+		z.Learners = make([]object.ProxyID, zb0004)
+	}
+	for za0003 := range z.Learners {
+		bts, err = z.Learners[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Learners", za0003)
+			return
+		}
+	}
+	z.Plan, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Plan")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Barred")
+		return
+	}
+	if cap(z.Barred) >= int(zb0005) {
+		z.Barred = (z.Barred)[:zb0005]
+	} else {
+		z.Barred = make([]object.ProxyID, zb0005)
+	}
+	for za0004 := range z.Barred {
+		bts, err = z.Barred[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Barred", za0004)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Excused")
+		return
+	}
+	if cap(z.Excused) >= int(zb0006) {
+		z.Excused = (z.Excused)[:zb0006]
+	} else {
+		z.Excused = make([]object.ProxyID, zb0006)
+	}
+	for za0005 := range z.Excused {
+		bts, err = z.Excused[za0005].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Excused", za0005)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since3Config) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Voters {
+		s += z.Voters[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Outgoing {
+		s += z.Outgoing[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Learners {
+		s += z.Learners[za0003].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Barred {
+		s += z.Barred[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Excused {
+		s += z.Excused[za0005].Msgsize()
+	}
 	return
 }
 
@@ -476,6 +661,34 @@ func (z *since3Snapshot) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Config.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Terms) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
+
+// The shapes of Config.
+type (
+	firstConfig  Config
+	since3Config Config
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Config) MarshalMsg(b []byte) ([]byte, error) {
+	if len(z.Barred) == 0 && len(z.Excused) == 0 {
+		return (*firstConfig)(z).MarshalMsg(b)
+	}
+	return (*since3Config)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Config) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 4 {
+		z.Barred = (Config{}).Barred
+		z.Excused = (Config{}).Excused
+		return (*firstConfig)(z).UnmarshalMsg(b)
+	}
+	return (*since3Config)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Config) Msgsize() int { return (*since3Config)(z).Msgsize() }
 
 // The shapes of Snapshot.
 type (

@@ -169,7 +169,9 @@ func (s *Survey) members() (ids []object.ProxyID) {
 
 // voters has a group's voters by its longest log, in two sets while they are being swapped. The
 // atlas's plan is only the last resort, since a group without a leader cannot adopt it.
-func (s *Survey) voters(group object.ShelfID) [][]object.ProxyID {
+func (s *Survey) voters(group object.ShelfID) [][]object.ProxyID { return s.newestState(group).Voters }
+
+func (s *Survey) newestState(group object.ShelfID) replica.State {
 	newest := replica.State{Voters: [][]object.ProxyID{s.atlas.Voters}}
 	if group != theAtlas {
 		newest.Voters = [][]object.ProxyID{s.atlas.Shelf(group).Voters}
@@ -179,7 +181,7 @@ func (s *Survey) voters(group object.ShelfID) [][]object.ProxyID {
 			newest = r.State
 		}
 	}
-	return newest.Voters
+	return newest
 }
 
 // emptyVoter finds the voter whose empty replica may complete "all voters", or returns 0. Only one may.
