@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
 func TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare(t *testing.T) {
-	if knownbug.Fails(t, 1306, `a survivor has \d+% of its share`) {
-		return
-	}
 	story.Run(t, func(s *story.Stage) {
 		for _, m := range s.Machines() {
 			for range 2 {
@@ -20,6 +16,7 @@ func TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare(t *testing.T) 
 			}
 		}
 		s.Advance(30 * time.Second)
+		s.MustSettle() // a replica that is on its way would be missing from the shares
 		shares := map[string]int{}
 		for _, m := range s.Machines() {
 			shares[m.Name] = m.Core().Stats().Memory * 100 / 90
