@@ -13,8 +13,23 @@ At version 2 the same holds for the fixes of bugs 1193, 1316 and 1460, which nee
 **An attempt that failed.** At version 1 we let most unsure voters count only after `confirm-disk`. The test then passed. But a simulated power cut of 15 sound proxies left every shelf refused a minute later.
 An upgrade that stops all proxies at once looks the same. That breaks the promise that a cluster serves again once every proxy is back, so we took it out.
 
-**Other options.** Neither has been built.
+**A second attempt: marks among later builds.** In the simulator, marks were sent, stored and asked for at version 1, as if every proxy were known to be of a later build.
+The 34 stories of restarts, restores and power cuts were played at version 1, with and without that.
+
+| | |
+|---|---|
+| Mended | This bug's story, and three others in which a shelf's voters are restored |
+| Still failing | Those in which the atlas's voters are restored, or the witness joined after the copies |
+| Broken | `TestRestartedVotersWaitForNoProxyThatWasSilentBefore`: sound voters that restart together wait for any dead proxy, until an operator steps in |
+
+The last two rows need fields of the atlas (`Entry`, `Sponsor`, `SilentIn`), which the first release must be able to read from every log and disk.
+A sender also cannot tell its receiver's build, as we had supposed. Relays pass frames on unread, so it has no hello from most receivers, and any may have gone back to the first release.
+That one refuses a frame with an unknown message, and a store with an unknown key. So this was not kept.
+
+**What no design can mend** is a write that only proxies of the first release knew of outside its shelf. They remember nothing, so the restored voters see just what they would after a power cut.
+
+**What is left to try.**
+- Marks on links of their own between later builds, and in a file apart from the log. That would mend the first row, at the price of the third.
 - Raise the version to 2 once every proxy can follow. That breaks the promise that it rises only on command.
-- Send marks to those peers whose hello names a later build, and store them apart from the log. That breaks no promise, but messages would no longer be encoded by the cluster's version alone. The first release refuses a frame with an unknown message, and a store with an unknown key.
 
 **Test.** `TestAShelfWhoseDisksAllWentBackStopsAtVersion1` is expected to fail.
