@@ -14,6 +14,6 @@ One process leads a term. So that one ran throughout the inquiry with the commit
 
 **An option that lost.** To believe only terms above the one that the witness knew. A forgotten term can be above it too.
 
-**Tests.** `TestAParcelThatArrivesAfterTheInquiryConfirmsNothing`, and `spec/witness.pml`. A proxy that has not spoken doubts nothing: see [bug 1461](bug-1461-no-witness-is-left.md).
+**Tests.** `TestAParcelThatArrivesAfterTheInquiryConfirmsNothing`, and `spec/witness.pml`. For a proxy that has not spoken, see [bug 1681](bug-1681-a-late-message-finds-no-doubt.md).
 
 **Cost.** After an inquiry, the first such message of each term waits for one round trip at each proxy.

@@ -14,8 +14,9 @@
  *   2  by a voter, to its own client
  * With EXCUSED, inquiries do not wait for outsider 0, as for a proxy that the atlas calls silent.
  *
- * It leaves out that an origin gives up on a second witness after a while. It assumes that no message outlasts its
- * receiver's process, and that no answer to an excused origin outlasts the voters'. Those cases are bug 1461.
+ * A read that shows the write confirms it in the same ways.
+ *
+ * It leaves out that a proxy gives up on a second witness after a while: see bug 1461.
  */
 
 #ifndef WAY
@@ -37,6 +38,13 @@
 #define SECONDED seconded
 #else
 #define SECONDED true
+#endif
+
+/* BREAK_DELAY: an answer leaves for an excused proxy before its commit has a witness. */
+#if defined(EXCUSED) && !defined(BREAK_DELAY) && !defined(BREAK_SECOND_WITNESS)
+#define DELAYS true
+#else
+#define DELAYS false
 #endif
 
 /* BREAK_MARK_SYNCED: an answer does not wait for its mark to reach the disk. */
@@ -82,6 +90,7 @@ byte checked[2];         /* the term whose leader it has heard since it spoke */
 byte response[2];        /* a TermResponse on its way, */
 bool fresh[2];           /* whose request followed the last inquiry */
 
+bool delayed;     /* the leader keeps its answer back */
 bool told;        /* the answer or the parcel is on its way */
 bool outdated;    /* outsider 0 has spoken since it sent the request */
 bool holding;     /* the origin has the answer */
@@ -101,14 +110,18 @@ inline speak(o) {
 	outdated = outdated || (o == 0 && wroteIn != 0)
 }
 
-/* What was on its way to a process is lost with its links. */
+/* An answer is of no use to a later process, but a parcel is. */
 inline crash(o) {
 	known[o] = disk[o];
+#ifdef BREAK_DOUBT_AT_START /* a proxy forgets that it has spoken */
 	spoke[o] = false;
+#else
+	spoke[o] = true;
+#endif
 	checked[o] = 0;
 	fresh[o] = false;
 	if
-	:: o == 0 -> told = false; holding = holding && WAY == 2
+	:: o == 0 -> told = told && WAY == 1; holding = holding && WAY == 2
 	:: o == 1 -> asking = false; taken = false
 	fi
 }
@@ -125,12 +138,10 @@ end:	do
 
 active proctype group() {
 end:	do
-	:: d_step { serving && wroteIn == 0 -> has = true; wroteIn = life; told = WAY != 2; holding = WAY == 2 }
+	:: d_step { serving && wroteIn == 0 -> has = true; wroteIn = life; told = WAY != 2 && !DELAYS; delayed = DELAYS; holding = WAY == 2 }
+	:: d_step { delayed && seconded -> told = true }
 	:: atomic { life <= RESTARTS ->
-		life++; serving = false; refuted = false; holding = holding && WAY != 2;
-#ifdef EXCUSED
-		told = false; holding = false;
-#endif
+		life++; serving = false; refuted = false; delayed = false; holding = holding && WAY != 2;
 		if
 		:: has = false
 		:: skip
@@ -142,7 +153,7 @@ end:	do
 active proctype confirmation() {
 end:	do
 	:: d_step { told -> known[0] = true; holding = holding || BELIEVED }
-	:: d_step { holding -> asking = true }
+	:: d_step { holding || delayed -> asking = true }
 	:: d_step { asking -> known[1] = true; taken = true }
 	:: d_step { taken && SAVED -> seconded = true }
 	:: d_step { holding && SYNCED && SECONDED -> confirmed = true }

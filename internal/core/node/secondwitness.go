@@ -19,27 +19,27 @@ const (
 	witnessPatience = 500 * time.Millisecond
 	// maxWitnessesAsked is reached well within that time.
 	maxWitnessesAsked = 16
+	// witnessesPerRegion keeps the fault of one region from taking all who are asked.
+	witnessesPerRegion = 4
 )
 
-// secondWitness gives a write a witness outside its shelf, if the client's own proxy is none. That proxy
+// secondWitness gives a commit a witness outside its shelf, if the proxy that is told of it is none. That proxy
 // may be a voter, whose disk would go back with the shelf's, or one that inquiries do not wait for.
-// It holds the answer until the nearest proxy that is neither has saved the mark.
+// It holds the news until the nearest proxy that is neither has saved the mark.
 //
-// A shelf must serve even if only its voters are left. So if no such proxy answers, writes go without until one does.
+// A shelf must serve even if only its voters are left. So if no such proxy answers, commits go without until one does.
 type secondWitness struct {
 	env       *env.Env
 	suspected func(object.ProxyID) bool
-	onHeld    func(a *wire.Answer, atMost time.Duration)
-	release   func(*wire.Answer)
 
 	shelves      []*unwitnessed
-	count, bytes int // of all held answers; bounded as in markSaver
+	count, bytes int // of all that is held; bounded as in markSaver
 }
 
-// unwitnessed is the writes of one shelf that wait.
+// unwitnessed is the news of one shelf that waits.
 type unwitnessed struct {
 	id            object.ShelfID
-	held          []heldWrite // in order of arrival
+	held          []heldNews // in order of arrival
 	newest, saved object.Mark
 	due           bool // newest is to be sent in this round
 	alone         bool // nobody has answered within witnessPatience
@@ -50,11 +50,11 @@ type unwitnessed struct {
 	widenedAt  time.Duration
 }
 
-type heldWrite struct {
-	answer *wire.Answer
-	mark   object.Mark
-	since  time.Duration
-	size   int
+type heldNews struct {
+	release func()
+	mark    object.Mark
+	since   time.Duration
+	size    int
 }
 
 // reliableWitness reports whether a proxy is outside a shelf, and every inquiry waits for it.
@@ -62,22 +62,28 @@ func reliableWitness(view *atlas.View, p *atlas.Proxy, members []object.ProxyID)
 	return p.SilentIn == 0 && !slices.Contains(members, p.ID) && !view.Unborn(p)
 }
 
-// hold releases the answer to a write once its mark has such a witness. With no room to wait, it counts as a lost message.
-func (s *secondWitness) hold(a *wire.Answer, mark object.Mark) {
+// want has a mark saved by such a witness, and reports whether news of its commit must wait for that.
+func (s *secondWitness) want(mark object.Mark) (waits bool) {
+	if mark.Index == 0 || s.env.View.Format.InUse < wire.SecondWitnessSince {
+		return false
+	}
 	u := s.shelf(mark.Shelf)
 	if len(u.candidates) > 0 && mark.Compare(u.newest) > 0 {
 		u.newest, u.due = mark, true
 	}
-	switch {
-	case len(u.candidates) == 0 || u.alone || mark.Compare(u.saved) <= 0:
-		s.release(a)
-	case s.count < maxHeldAnswers && s.bytes < maxHeldBytes:
-		size := a.Outcome.Size()
-		s.count++
-		s.bytes += size
-		u.held = append(u.held, heldWrite{a, mark, s.env.Now, size})
-		s.onHeld(a, 2*witnessPatience)
+	return len(u.candidates) > 0 && !u.alone && mark.Compare(u.saved) > 0
+}
+
+// hold calls release once a mark that is wanted has its witness. It reports whether there was room to wait.
+func (s *secondWitness) hold(mark object.Mark, size int, release func()) bool {
+	if s.count >= maxHeldAnswers || s.bytes >= maxHeldBytes {
+		return false
 	}
+	s.count++
+	s.bytes += size
+	u := s.shelf(mark.Shelf)
+	u.held = append(u.held, heldNews{release, mark, s.env.Now, size})
+	return true
 }
 
 func (s *secondWitness) shelf(id object.ShelfID) *unwitnessed {
@@ -99,8 +105,11 @@ func (s *secondWitness) candidates(id object.ShelfID) (ids []object.ProxyID) {
 	if reliableWitness(view, view.Proxy(s.env.Self), members) {
 		return nil
 	}
+	inRegion := map[atlas.RegionID]int{}
 	for i := range view.Proxies {
-		if p := &view.Proxies[(i+int(s.env.Self))%len(view.Proxies)]; p.State == atlas.Up && reliableWitness(view, p, members) {
+		p := &view.Proxies[(i+int(s.env.Self))%len(view.Proxies)]
+		if inRegion[p.Region] < witnessesPerRegion && p.State == atlas.Up && reliableWitness(view, p, members) {
+			inRegion[p.Region]++
 			ids = append(ids, p.ID)
 		}
 	}
@@ -114,7 +123,7 @@ func (s *secondWitness) asked(u *unwitnessed) []object.ProxyID {
 	return alive[:min(u.width, len(alive))]
 }
 
-// flush sends one request for all the writes of a round.
+// flush sends one request for all the news of a round.
 func (s *secondWitness) flush() {
 	for _, u := range s.shelves {
 		if !u.due {
@@ -139,11 +148,11 @@ func (s *secondWitness) onSaved(m *wire.MarkSaved) {
 func (s *secondWitness) releaseUpTo(u *unwitnessed, mark object.Mark) {
 	for len(u.held) > 0 && u.held[0].mark.Compare(mark) <= 0 {
 		next := u.held[0]
-		u.held[0] = heldWrite{}
+		u.held[0] = heldNews{}
 		u.held = u.held[1:]
 		s.count--
 		s.bytes -= next.size
-		s.release(next.answer)
+		next.release()
 	}
 }
 

@@ -14,7 +14,7 @@ const askTermEvery = 250 * time.Millisecond
 // termCheck keeps a witness from acting on a commit that it has denied. A message may be on its way during an
 // inquiry, after which the voters go on without the commit that it tells of.
 //
-// So once this proxy has spoken of a shelf, it believes a term of that shelf only if the term's leader
+// So once this proxy has spoken of a shelf, or has restarted, it believes a term of that shelf only if the term's leader
 // has answered a later question. One process leads a term, so that one ran throughout the inquiry, with
 // all the term's commits in its log. Unsure voters decide nothing without it.
 type termCheck struct {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ const (
 //
 // Every message that tells of a commit carries a mark: an answer, a parcel, the news that one was taken, and each
 // atlas. So whoever knows of a write has its mark. Leaders also report theirs to the atlas's leader, whose pongs
-// spread them to all. An answer waits for its mark to reach the disk (markSaver), and a write for a witness outside its shelf (secondWitness).
+// spread them to all. An answer waits for its mark to reach the disk (markSaver), and for a witness outside its shelf (secondWitness).
 //
 // An inquiry waits for every proxy, since any may be the only witness. It excuses one that the atlas called silent
 // before the group's leader reported a mark. That proxy served no client by then, so the mark covers all that it knows.
@@ -46,6 +45,10 @@ type witness struct {
 	// unmarked has the messages that must wait before anything may rest on them: see holds.
 	unmarked parked
 	second   secondWitness
+	onHeld   func(a *wire.Answer, atMost time.Duration)
+	transmit func(object.ProxyID, wire.Message) // for a message that was delayed
+	// witnessedAt has, for each shelf, a time by which all that it had committed here has a second witness.
+	witnessedAt map[object.ShelfID]time.Duration
 
 	wanted   map[replica.GroupID]inquiry
 	answered map[object.ProxyID]time.Duration // the stamp of each one's latest answer
@@ -60,11 +63,16 @@ func newWitness(e *env.Env, replicas *replicaSet, saved wire.KnownMarks) *witnes
 	w := &witness{
 		env: e, replicas: replicas, saver: newMarkSaver(), spokeAfter: map[object.ShelfID]uint64{},
 		wanted: map[replica.GroupID]inquiry{}, answered: map[object.ProxyID]time.Duration{},
-		terms: termCheck{env: e, shelves: map[object.ShelfID]*checkedTerm{}}, unmarked: parked{env: e},
+		terms: termCheck{env: e, shelves: map[object.ShelfID]*checkedTerm{}}, unmarked: parked{env: e}, witnessedAt: map[object.ShelfID]time.Duration{},
 		second: secondWitness{env: e, suspected: func(id object.ProxyID) bool { return replicas.host.Suspected(id) }},
 	}
 	w.noteAll(saved)
 	clear(w.saver.changed)
+	if len(saved) > 0 { // an earlier process may have spoken
+		for i := range e.View.Shelves {
+			w.terms.spoke(e.View.Shelves[i].ID)
+		}
+	}
 	return w
 }
 
@@ -241,16 +249,6 @@ func (w *witness) onSaveMark(from object.ProxyID, m *wire.SaveMark) {
 			w.env.Send(from, new(wire.MarkSaved(*m)))
 		}
 	})
-}
-
-// confirm releases the answer to a write of this proxy's client, once the write has its witnesses.
-func (w *witness) confirm(a *wire.Answer) {
-	mark := cmp.Or(a.Mark, w.committed(a.Shelf)) // an answer of this proxy's own has none
-	if w.env.View.Format.InUse < wire.SecondWitnessSince || mark.Index == 0 || a.Outcome.Status != object.Succeeded {
-		w.second.release(a)
-	} else {
-		w.second.hold(a, mark)
-	}
 }
 
 func (w *witness) onMarks(from object.ProxyID, m *wire.Marks) {

@@ -32,6 +32,21 @@ func TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked(t *testing.T) 
 	}
 }
 
+func TestAVoterAmongManySilentNeighboursFindsAWitnessElsewhere(t *testing.T) {
+	f := newFixture()
+	a := f.View.Edit()
+	a.Format, a.Shelves = format.At(wire.SecondWitnessSince), []atlas.Shelf{{ID: 1}}
+	a.Shelves[0].Voters = []object.ProxyID{1}
+	for range 2 * maxWitnessesAsked {
+		a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(len(a.Proxies) + 1)})
+	}
+	f.Adopt(atlas.NewView(a))
+	s := secondWitness{env: f.Env, suspected: f.Near}
+	if asked := s.asked(s.shelf(1)); len(asked) != 1 || f.Near(asked[0]) {
+		t.Errorf("it asks %v", asked)
+	}
+}
+
 // BenchmarkMarkOfAnAnswer is all that marks add to an operation in the core: at its holder, and at its origin.
 func BenchmarkMarkOfAnAnswer(b *testing.B) {
 	f := newFixture()

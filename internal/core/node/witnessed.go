@@ -1,0 +1,93 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
+)
+
+// News of a commit waits for a secondWitness in one of three places: an answer at its origin (confirm), other
+// messages at their sender (delays), and a message to an endpoint before it is tried (whenWitnessed).
+
+// confirm releases an answer for use at this proxy, once all that it shows has its witnesses. With no room to wait, it releases nil.
+func (w *witness) confirm(a *wire.Answer, release func(*wire.Answer)) {
+	mark := cmp.Or(a.Mark, w.committed(a.Shelf)) // an answer of this proxy's own has none
+	if a.Outcome.Status.Refused() {
+		mark = object.Mark{}
+	}
+	if waits := w.second.want(mark); !waits {
+		w.afterSave(a, release)
+	} else if held := w.second.hold(mark, a.Outcome.Size(), func() { w.afterSave(a, release) }); held {
+		w.onHeld(a, 2*witnessPatience)
+	} else {
+		release(nil)
+	}
+}
+
+// delays takes over a message, and reports that it did, if it may leave only once a commit has a witness. With no room to wait, it is lost.
+func (w *witness) delays(to object.ProxyID, m wire.Message) bool {
+	mark := w.owed(to, m)
+	waits := w.second.want(mark)
+	if waits {
+		w.second.hold(mark, payloadOf(m), func() { w.transmit(to, m) })
+	}
+	return waits
+}
+
+// owed marks the commit that a message tells of, if its receiver will not see to a witness.
+func (w *witness) owed(to object.ProxyID, m wire.Message) object.Mark {
+	view := w.env.View
+	witnesses := func(members []object.ProxyID) bool {
+		return view.Proxy(to) != nil && reliableWitness(view, view.Proxy(to), members)
+	}
+	switch m := m.(type) {
+	case *wire.NamesResponse: // these two have no mark
+		return w.committed(m.From)
+	case *wire.FollowUpsResponse:
+		return w.committed(m.From)
+	case *wire.WatchAnswer:
+		if !witnesses(view.Members(m.Mark.Shelf)) {
+			return w.committed(m.Mark.Shelf)
+		}
+	default:
+		// It might arrive after an inquiry that has not waited for its receiver.
+		if mark, _ := wire.MarkOf(m); mark != nil && !witnesses(nil) {
+			return *mark
+		}
+	}
+	return object.Mark{}
+}
+
+// whenWitnessed calls done once all that a shelf had committed here by some time has a witness,
+// or with false if there is no room to wait. One wait covers a whole backlog.
+func (w *witness) whenWitnessed(id object.ShelfID, at time.Duration, done func(bool)) {
+	if at < w.witnessedAt[id] {
+		done(true)
+		return
+	}
+	mark, now := w.committed(id), w.env.Now
+	release := func() {
+		w.witnessedAt[id] = max(w.witnessedAt[id], now)
+		done(true)
+	}
+	if waits := w.second.want(mark); !waits {
+		release()
+	} else if held := w.second.hold(mark, 0, release); !held {
+		done(false)
+	}
+}
+
+// payloadOf is about the size of a message.
+func payloadOf(m wire.Message) int {
+	switch m := m.(type) {
+	case *wire.Answer:
+		return m.Outcome.Size()
+	case *wire.Parcel:
+		return m.Parcel.Size()
+	case *wire.WatchAnswer:
+		return len(m.State.Value)
+	}
+	return len(wire.Append(nil, m))
+}
