@@ -12,4 +12,4 @@ Found by: a test of the clients and balancers from outside
 
 **Test.** `TestBrokenConnectionsNeverShutAShippedBalancer`.
 
-**What is left.** The request that meets the closed connection still gets 502: [bug 1200](bug-1200-users-limit-closes-a-pooled-connection.md).
+**What was left.** The request that met the closed connection still got 502: [bug 1200](bug-1200-users-limit-closes-a-pooled-connection.md).

@@ -68,9 +68,7 @@ func (s *Server) admitCaller(x *exchange) *problem.Problem {
 func (s *Server) claimConnection(x *exchange) *problem.Problem {
 	shown := x.Credential()
 	if !s.conns.Claim(x.Connection, shown) {
-		s.metrics.overShare.Inc()
-		x.SetConnectionClose()
-		return problem.RateLimited.Because("this caller has %d connections in use at this proxy, and may have no more", x.Token.Connections)
+		return s.refuseConnection(x)
 	}
 	if s.auth.Revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
 		x.SetConnectionClose()
@@ -81,6 +79,12 @@ func (s *Server) claimConnection(x *exchange) *problem.Problem {
 		x.conn.Socket.EarnCredit() // a pool's spare connections are first used in a stall, when the throttle is slowest
 	}
 	return nil
+}
+
+func (s *Server) refuseConnection(x *exchange) *problem.Problem {
+	s.metrics.overShare.Inc()
+	x.SetConnectionClose()
+	return problem.RateLimited.Because("this caller has %d connections in use at this proxy, and may have no more", x.Token.Connections)
 }
 
 // whoami also tells the time, since clients ask this before they make an ID.

@@ -249,15 +249,17 @@ func TestAUserHasOnlyHerShareOfConnections(t *testing.T) {
 		return readReply(t, resp)
 	}
 
-	// Idle connections give way to her new ones.
-	first, reader := open("GET /v1/caller", "greedy", "")
-	h.expect(answer(first, reader), 200, "")
-	for range 3 * share {
+	// Idle connections lend their places to her new ones, which end with their answers.
+	for i := range 4 * share {
+		c, reader := open("GET /v1/caller", "greedy", "")
+		if r := h.expect(answer(c, reader), 200, ""); r.Close != (i >= share) {
+			t.Fatalf("the answer on her connection %d announces its end: %v", i, r.Close)
+		} else if r.Close {
+			if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
+				t.Errorf("her connection %d is still open: %v", i, err)
+			}
+		}
 		h.awaitIdle("user greedy")
-		h.expect(answer(open("GET /v1/caller", "greedy", "")), 200, "")
-	}
-	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
-		t.Errorf("her oldest connection is still open: %v", err)
 	}
 
 	// Busy ones do not.

@@ -22,6 +22,9 @@ func (s *Server) watch(x *exchange) *problem.Problem {
 		x.SetContentType("text/event-stream")
 		return nil
 	}
+	if !s.conns.Settle(x.Connection) {
+		return s.refuseConnection(x)
+	}
 	// The stream comes first, so that it cannot miss the core's first word.
 	stream, p := s.streams.open(x, keys, s.auth.StillValid(&x.incoming, keys))
 	if p != nil {

@@ -23,7 +23,8 @@ type Connection struct {
 	Revoking atomic.Bool
 
 	state  atomic.Int32
-	visit  *visit // nil unless it is in the lobby
+	lent   atomic.Bool // another may have borrowed its place
+	visit  *visit      // nil unless it is in the lobby
 	place  place
 	answer *Transfer // nil unless it may have some of the room for answers
 }
@@ -119,5 +120,7 @@ func (c *Connection) WhileWanted(timeout time.Duration) (context.Context, contex
 	return ctx, cancel
 }
 
-// HasShown reports whether the connection counts for a token already.
-func (c *Connection) HasShown(token *atlas.Token) bool { return c.place.shown.Token == token }
+// HasShown reports whether the connection has a place for a token already.
+func (c *Connection) HasShown(token *atlas.Token) bool {
+	return c.place.shown.Token == token && !c.lent.Load()
+}

@@ -67,6 +67,10 @@ type place struct {
 	shown Credential
 	// endsAt counts only while the connection is dismissed.
 	endsAt time.Time
+	// movedAt is when it last changed its class.
+	movedAt time.Time
+	// borrowed is set if its caller has no place for it but that of an idle one. It is guarded as shown is.
+	borrowed bool
 }
 
 func (r *Registry) Admit(c *Connection) bool {
@@ -122,8 +126,7 @@ func (r *Registry) leave(c *Connection) {
 	c.place.Remove()
 }
 
-// Claim counts a connection for the caller of its request. If she may have only so many, it closes her
-// oldest idle ones, which streams are not. It returns false if too few are idle.
+// Claim counts a connection for the caller of its request. It returns false if she has all in use that she may: see surplus.go.
 func (r *Registry) Claim(c *Connection, by Credential) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -134,14 +137,10 @@ func (r *Registry) Claim(c *Connection, by Credential) bool {
 		r.Lobby.graduate(c)
 	}
 	o, limit := by.Caller(), by.Token.Connections
-	if own := r.callers.shareOf(o); own != c.place.share {
-		for limit > 0 && own.size() >= limit {
-			idle := r.callers.First(own, func(other *Connection) bool { return other.place.class != Streaming && other.condemnIfIdle() })
-			if idle == nil {
-				return false
-			}
-			r.drop(idle)
-		}
+	if !r.findPlace(c, o, limit) {
+		return false
+	}
+	if r.callers.shareOf(o) != c.place.share {
 		if c.place.class == Awake && c.place.share.name.Group == o.Group {
 			c.place.transfer(o)
 		} else {
@@ -162,6 +161,7 @@ func (r *Registry) Move(c *Connection, to Class) {
 		r.queues[c.place.class].Remove(c.place.queued)
 		c.place.queued = r.queues[to].PushBack(c)
 		c.place.move(to)
+		c.place.movedAt = time.Now()
 	}
 }
 
