@@ -20,8 +20,11 @@ const modulesPart = 4
 // That is about four times what the compiling took.
 const restPerByte, longestRest = 16 * time.Nanosecond, 800 * time.Millisecond
 
+// wantLife is how long a module that was pushed out keeps its place in line unasked. A call that waits asks at each tick.
+const wantLife = 500 * time.Millisecond
+
 // modules compiles the atlas's procedures as they are needed. If those in use do not fit, they push each
-// other out. Their calls then wait for each other's rests, and the proxy keeps most of its time for the others.
+// other out. Their calls then wait for each other's rests, in the order of their coming, and the proxy keeps most of its time for the others.
 //
 // Invariant: all but the one that was last compiled fit into their part.
 type modules map[string]*compiled
@@ -36,6 +39,8 @@ type compiled struct {
 	pushedOut bool
 	usedAt    time.Duration
 	restUntil time.Duration
+	// While it is pushed out, it has been in line from wantedSince, and is until wantedUntil.
+	wantedSince, wantedUntil time.Duration
 }
 
 // describe returns nil unless a module is deployed. It takes the share for data, of which 0 is no limit.
@@ -72,7 +77,7 @@ func (m modules) find(e *env.Env, name string, share int) (module *procedure.Mod
 	if found == nil {
 		return nil, 0
 	}
-	if found.pushedOut && !m.rests(e.Now) {
+	if found.pushedOut && m.getsTurn(found, e.Now) {
 		found = m.compile(e, e.View.Module(name), share)
 		if found.module != nil {
 			found.restUntil = e.Now + min(time.Duration(found.module.Size())*restPerByte, longestRest)
@@ -82,13 +87,18 @@ func (m modules) find(e *env.Env, name string, share int) (module *procedure.Mod
 	return found.module, found.version
 }
 
-func (m modules) rests(now time.Duration) bool {
-	for _, kept := range m {
-		if now < kept.restUntil {
-			return true
+// getsTurn keeps a module in line, and reports whether it may be compiled now.
+func (m modules) getsTurn(wanted *compiled, now time.Duration) bool {
+	if now >= wanted.wantedUntil {
+		wanted.wantedSince = now
+	}
+	wanted.wantedUntil = now + wantLife
+	for _, other := range m {
+		if now < other.restUntil || now < other.wantedUntil && other.wantedSince < wanted.wantedSince {
+			return false
 		}
 	}
-	return false
+	return true
 }
 
 // roomForModules is 0 if there is no limit.

@@ -10,7 +10,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // tableModule takes at least tableBytes.
@@ -113,9 +112,6 @@ func inMemory(m modules) (count int) {
 }
 
 func TestAModuleThatWasPushedOutGetsItsTurn(t *testing.T) {
-	if knownbug.Fails(t, 1530, "keep it out") {
-		return
-	}
 	const fit, tick = 2, 50 * time.Millisecond
 	const share = modulesPart * fit * tableBytes
 	m, e := modules{}, withModules(4*fit, tableModule, 1)
