@@ -8,6 +8,9 @@ Found by: a review of the known limits
 
 **Cause.** The timeout is in the request's head, which is not read until the connection has had its turn. This is the bound of [bug 51](bug-51-timeout-not-kept.md).
 
+**The bound.** Let more connections come than the proxy can read within the timeout. One stays unread. In one run it has that timeout, and in another the default. The proxy has read the same bytes in both, so no order of reading keeps the timeout.
+The throttle makes that begin at its share of the processor, and not at all of it.
+
 **Options.** To read heads without waiting would give every flood a way round the throttle.
 
 **Test.** `TestTheFirstRequestOfAConnectionKeepsItsTimeout` is expected to fail.
