@@ -1,6 +1,9 @@
 package followup
 
 import (
+	"hash/crc32"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +16,8 @@ const (
 	departedFor = 5 * time.Second
 	// departedBytes bounds a shelf's departures, by FollowUp.Size.
 	departedBytes = 1 << 20
+	// renewEvery is how often the calls in a shelf's outboxes depart anew. With a listing's wait, it is less than departedFor.
+	renewEvery = time.Second
 )
 
 // departures has the calls that have lately left a shelf, oldest first. Shelves answer a listing at different moments,
@@ -20,7 +25,12 @@ const (
 type departures struct {
 	calls []departure
 	bytes int
+	// crowdedOut has, by keyDigest, when the last call left for which there was no more room. Such a key's listing gets no answer.
+	crowdedOut map[uint16]time.Duration
+	renewedAt  time.Duration
 }
+
+func keyDigest(key object.Key) uint16 { return uint16(crc32.ChecksumIEEE([]byte(key))) }
 
 type departure struct {
 	wire.Carried
@@ -38,8 +48,39 @@ func (d *departures) add(carrier object.Key, f *object.FollowUp, now time.Durati
 
 func (d *departures) prune(now time.Duration) {
 	for len(d.calls) > 0 && (d.bytes > departedBytes || now-d.calls[0].at > departedFor) {
+		if now-d.calls[0].at <= departedFor {
+			d.crowdOut(&d.calls[0])
+		}
 		d.bytes -= d.calls[0].bytes
 		d.calls[0], d.calls = departure{}, d.calls[1:]
+	}
+}
+
+func (d *departures) crowdOut(c *departure) {
+	if d.crowdedOut == nil {
+		d.crowdedOut = map[uint16]time.Duration{}
+	}
+	for _, key := range c.FollowUp.Keys {
+		d.crowdedOut[keyDigest(key)] = c.at
+	}
+}
+
+// mayLack reports whether a call of some key may have left lately, and not be among those that are remembered.
+func (d *departures) mayLack(key object.Key) bool {
+	_, crowded := d.crowdedOut[keyDigest(key)]
+	return crowded && key != ""
+}
+
+// tick takes the calls in the outboxes, which may be long on their way, or have left in an earlier term.
+func (d *departures) tick(leaving iter.Seq[wire.Carried], now time.Duration) {
+	d.prune(now)
+	if now-d.renewedAt < renewEvery {
+		return
+	}
+	d.renewedAt = now
+	maps.DeleteFunc(d.crowdedOut, func(_ uint16, at time.Duration) bool { return now-at > departedFor })
+	for c := range leaving {
+		d.add(c.Carrier, c.FollowUp, now)
 	}
 }
 
@@ -50,6 +91,6 @@ func (d *departures) matching(q wire.FollowUpQuery, wall object.Millis) (found [
 			found = append(found, c.Carried)
 		}
 	}
-	slices.SortFunc(found, func(a, b wire.Carried) int { return a.FollowUp.ID.Compare(b.FollowUp.ID) })
+	slices.SortFunc(found, byID)
 	return slices.CompactFunc(found, func(a, b wire.Carried) bool { return a.FollowUp.ID == b.FollowUp.ID })
 }

@@ -35,7 +35,7 @@ func (s *Schedule) Receive(m wire.ShelfMessage) bool {
 	}
 	switch request := m.(type) {
 	case *wire.FollowUpsRequest:
-		if s.isGiving(request.Query.Key) {
+		if s.isGiving(request.Query.Key) || s.departed.mayLack(request.Query.Key) {
 			return false
 		}
 		s.indexVisitors(0)
@@ -53,17 +53,31 @@ func (s *Schedule) Receive(m wire.ShelfMessage) bool {
 
 // isGiving reports whether a follow-up that names a key is in a parcel which may not have been taken.
 func (s *Schedule) isGiving(key object.Key) bool {
-	names := func(f *object.FollowUp) bool { return slices.Contains(f.Keys, key) }
-	carries := func(o *object.Object) bool { return slices.ContainsFunc(o.FollowUps, names) }
-	for _, lane := range s.leader.Draft.Lanes {
-		for _, parcel := range lane.Outbox {
-			if slices.ContainsFunc(parcel.Objects, carries) {
-				return true
-			}
+	for c := range s.leaving {
+		if slices.Contains(c.FollowUp.Keys, key) {
+			return true
 		}
 	}
 	return false
 }
+
+// leaving has the follow-ups in the parcels that may not have been taken.
+func (s *Schedule) leaving(yield func(wire.Carried) bool) {
+	var all []wire.Carried
+	for _, lane := range s.leader.Draft.Lanes {
+		for _, parcel := range lane.Outbox {
+			for _, o := range parcel.Objects {
+				for _, f := range o.FollowUps {
+					all = append(all, wire.Carried{Carrier: o.Key, FollowUp: f})
+				}
+			}
+		}
+	}
+	slices.SortFunc(all, byID) // since lanes have no order
+	slices.Values(all)(yield)
+}
+
+func byID(a, b wire.Carried) int { return a.FollowUp.ID.Compare(b.FollowUp.ID) }
 
 func (s *Schedule) list(q wire.FollowUpQuery) (found []wire.Carried, more bool) {
 	bytes := 0

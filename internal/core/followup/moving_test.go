@@ -7,7 +7,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -56,9 +55,6 @@ func TestAListingOfAKeysCallsHasOneThatMovesMeanwhile(t *testing.T) {
 }
 
 func TestAListingOfAKeysCallsHasOneThatArrivesAfterALongWay(t *testing.T) {
-	if knownbug.Fails(t, 1483, "no sign of the call") {
-		return
-	}
 	withTimer(t, func(s *story.Stage, key object.Key) {
 		parcel := story.Intercept(s, story.Carries(key))
 		write := s.Insist("seoul-2", s.WriteOp(key, "1"))
