@@ -12,5 +12,6 @@ Found by: a review of the known limits
 Limits of 100% and 90% left survivors at up to 112%, since the controller does not know the size of their recent logs.
 
 **Test.** `TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare`. It now lets the cluster settle before it sets the shares. Before, a replica was still on its way then, and the test failed even if nobody died.
+Eight real proxies that were filled until they refused writes did not show the bug: with or without the fix, they rebuilt a lost region within 84%.
 
 **Cost.** Five copies of a full cluster's data do not fit on fewer proxies. So more of its shelves keep their dead voters until proxies are added, and bear fewer further faults meanwhile. `fletch status` names them.

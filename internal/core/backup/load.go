@@ -10,7 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Load creates restored objects on an open shelf, and answers once that has committed. The origin
+// Load creates restored objects on an open shelf, and answers once its followers have them, so that the slowest link sets the pace. The origin
 // sends again those that are not done. Only memory bounds their follow-ups, as it did on the shelves that were backed up.
 //
 // The cluster had only stubs and serves nothing, so a version above the floor shows that an object has been loaded.
@@ -37,7 +37,7 @@ func Load(e *env.Env, leader *custody.Leader, m *wire.RestoreRequest) {
 			response.Done = append(response.Done, o.Key)
 		}
 	}
-	leader.OnCommit(custody.NewEntry, func() { e.Send(m.ReplyTo.Proxy, response) })
+	leader.OnFlushed(func() { e.Send(m.ReplyTo.Proxy, response) })
 }
 
 func create(leader *custody.Leader, o *wire.Restored) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/flow"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -42,9 +42,6 @@ func TestARestoreSendsAShelfNoMoreThanItsWindow(t *testing.T) {
 
 // The object alone takes a second to cross a link of 2 Mbit/s, and as long again to reach the other voters.
 func TestARestoreSendsNoPieceAgainThatIsStillOnItsWay(t *testing.T) {
-	if knownbug.Fails(t, 1264, `the piece has been sent`) {
-		return
-	}
 	s, sends := story.Sized(t, 3, 2), map[object.Key]int{}
 	story.Watch(s, func(m story.Sent[*wire.RestoreRequest]) bool {
 		if m.From.ID() == m.Message.ReplyTo.Proxy {
@@ -65,4 +62,45 @@ func TestARestoreSendsNoPieceAgainThatIsStillOnItsWay(t *testing.T) {
 			t.Fatalf("the piece has been sent %d times", n)
 		}
 	}
+}
+
+func TestShelvesTakeTurnsAtObjectsThatAreLargerThanTheirWindows(t *testing.T) {
+	s, b := story.Sized(t, 3, 2), &sim.Backup{}
+	for n := range 24 {
+		b.Objects = append(b.Objects, wire.Restored{Key: object.Key(fmt.Sprint(n)), Value: fmt.Appendf(nil, "%q", strings.Repeat("x", 60_000))})
+	}
+	sent := map[object.Key]bool{}
+	story.Watch(s, func(m story.Sent[*wire.RestoreRequest]) bool {
+		sent[m.Message.Objects[0].Key] = true
+		return false
+	})
+	unconfirmed := story.Intercept(s, story.All[*wire.RestoreResponse])
+	r := s.StartRestore(b)
+	s.Await("the first piece", func() bool { return len(sent) > 0 })
+	if s.Advance(time.Second); len(sent) != 1 {
+		t.Errorf("%d objects have left, and none is confirmed", len(sent))
+	}
+	unconfirmed.End()
+	s.Await("the restore", func() bool { return r.Done })
+}
+
+func TestARestoreGoesAtThePaceOfTheSlowestFollower(t *testing.T) {
+	s := story.Sized(t, 3, 2)
+	requests, answers := story.Watch(s, story.All[*wire.RestoreRequest]), story.Watch(s, story.All[*wire.RestoreResponse])
+	slow := story.Intercept(s, func(m story.Sent[*replica.Message]) bool {
+		return len(requests.Seen) > 0 && m.Message.Group != 0 && len(m.Message.Entries) > 0 &&
+			m.To.ID() == s.Atlas().Shelf(object.ShelfID(m.Message.Group)).Voters[4]
+	})
+	b := &sim.Backup{}
+	for n := range 24 {
+		b.Objects = append(b.Objects, wire.Restored{Key: object.Key(fmt.Sprint(n)), Value: []byte("1")})
+	}
+	r := s.StartRestore(b)
+	s.Await("the first piece", func() bool { return len(requests.Seen) > 0 })
+	s.Advance(150 * time.Millisecond)
+	if len(answers.Seen) > 0 {
+		t.Error("a piece is confirmed that a follower has yet to get")
+	}
+	slow.End()
+	s.Await("the restore", func() bool { return r.Done })
 }

@@ -102,6 +102,9 @@ func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
 	}
 }
 
+// OnFlushed calls then once all changes so far have committed, and have left the links to the followers.
+func (b *bulk) OnFlushed(then func()) { b.afterFlush(func(time.Duration) { then() }) }
+
 func (b *bulk) asksForFlush(to object.ShelfID) bool {
 	return to != b.pipeline.ID() && b.env.View.Format.InUse >= wire.FlushSince
 }

@@ -16,13 +16,19 @@ import (
 // restorer paces a restore, which is bulk. Each shelf has a line, in which the shares of batches wait,
 // and leave in pieces as its window allows. Only a piece is ever sent again.
 //
-// Invariant: a line in which a share waits has a piece under way, whose end moves it on.
+// An object may be larger than its shelf's whole window, and must still go. All shelves share the same links,
+// so they take turns at that: only one such piece is under way at a time. On wide links the windows soon outgrow any object.
+//
+// Invariant: a line in which a share waits has a piece under way, whose end moves it on, or is in turns behind one that has.
 // Each share belongs to a batch, which the tracker ends at its deadline. The shell bounds the bytes of those.
 type restorer struct {
 	env      *env.Env
 	router   *locate.Router
 	requests *tracker
 	lines    map[object.ShelfID]*restoreLine
+	// oversized is set while a piece is under way that is too large for its window. Turns has, once each, the lines that wait to send one.
+	oversized bool
+	turns     []*restoreLine
 }
 
 type restoreLine struct {
@@ -36,8 +42,12 @@ type share struct {
 	objects []wire.Restored
 }
 
-// piecesInWindow spreads a window over its round trip.
-const piecesInWindow = 4
+const (
+	// piecesInWindow spreads a window over its round trip.
+	piecesInWindow = 4
+	// slowestLoad is the bytes a second at which a piece reaches a holder and then its four followers, over links of 2.5 Mbit/s.
+	slowestLoad = 64 << 10
+)
 
 // Restore has the shelves of some objects' buckets create them. Doing it again is harmless, whatever the outcome.
 func (o *restorer) Restore(objects []wire.Restored, timeout time.Duration, done func(object.Outcome)) {
@@ -89,29 +99,50 @@ func (o *restorer) moveOn(line *restoreLine) {
 		for ; n < len(next.objects) && bytes < line.window.Size()/piecesInWindow; n++ {
 			bytes += next.objects[n].Msgsize()
 		}
+		oversized := bytes > line.window.Size()
+		if oversized && o.oversized {
+			if !slices.Contains(o.turns, line) {
+				o.turns = append(o.turns, line)
+			}
+			return
+		}
+		o.oversized = o.oversized || oversized
 		piece, sentAt := slices.Clone(next.objects[:n]), o.env.Now
 		next.objects = next.objects[n:]
 		line.window.Sent(bytes)
-		o.sendPiece(piece, next.batch.deadline-sentAt, func(end *wire.RestoreResponse) {
+		o.sendPiece(piece, bytes, next.batch.deadline-sentAt, func(end *wire.RestoreResponse) {
 			if end == nil { // its deadline may have been near, and says nothing of the shortest round trip
 				line.window.Confirmed(bytes, flow.Patience)
 			} else {
 				line.window.Confirmed(bytes, o.env.Now-sentAt)
 				o.requests.Hear(next.batch.id, end)
 			}
+			if oversized {
+				o.passTurn()
+			}
 			o.moveOn(line)
 		})
 	}
 }
 
+func (o *restorer) passTurn() {
+	o.oversized = false
+	for !o.oversized && len(o.turns) > 0 {
+		line := o.turns[0]
+		o.turns = o.turns[1:]
+		o.moveOn(line)
+	}
+}
+
 // sendPiece tells done that all the objects have been created, or why they cannot be. At its deadline it tells nil.
-func (o *restorer) sendPiece(missing []wire.Restored, timeout time.Duration, done func(*wire.RestoreResponse)) {
+func (o *restorer) sendPiece(missing []wire.Restored, bytes int, timeout time.Duration, done func(*wire.RestoreResponse)) {
 	var keys []object.Key
 	for i := range missing {
 		keys = append(keys, missing[i].Key)
 	}
 	leads := map[object.Key]object.ShelfID{} // each is followed once, and the next try asks the bucket again
 	o.requests.start(nil, timeout, func(r *request) {
+		r.resendAt += time.Duration(bytes) * time.Second / slowestLoad
 		shares := o.byShelf(missing, leads)
 		clear(leads)
 		for _, id := range slices.Sorted(maps.Keys(shares)) {
