@@ -14,6 +14,21 @@ Found by: a review of what earlier fixes had left
 
 **Fix, in part.** For a write with an ID, a 503 or a 429 is `unknown`, unless its sender checks `sure_for` or has sent `Fletch-No-Resend`. [Wider doubts](doubting-every-refusal.md) were tried, and failed.
 
+**Two runs that look the same.** Proxy B is cut off in both.
+
+| | Straight | Resent |
+|---|---|---|
+| The client | sends a write to B's address | the same |
+| On the way | nothing | a server sends it to A, where it runs. It loses the answer, and sends the same bytes to B |
+| B | gets those bytes, and has heard nothing from A | the same |
+| The client | gets B's answer | the same |
+
+`refused` is true of the first run and false of the second, and neither B nor the client can tell which it is in. Asking A does not help, since B cannot reach it, and the client may know only one address.
+That covers a write without an ID, and any client behind a server at the proxy's own address. For a 401, let the token be revoked after the write has run at A, and B be cut off once it has heard of that.
+
+So no design says `refused` to every straight request and never to a resent one. One that never says it, unless for a request's form or after `Fletch-No-Resend`, would be right in both runs.
+It would take `refused` from all programs that follow the manual of 4fe11fcb, and from the clients of 1261a67a. The bug stays open because that choice exists.
+
 **Tests.** `TestAWriteWithAnIDIsToldRefusedOnlyIfItsSenderCanRuleOutCopies`, and "curl with an ID" through real nginx in `TestAWriteThatABalancerSendsTwiceIsNeverCalledRefused`.
 `TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused` is expected to fail in the other two cases.
 
