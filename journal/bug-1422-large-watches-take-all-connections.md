@@ -8,6 +8,9 @@ Found by: a test of browsers' watches from outside
 
 **Cause.** A watch is never split among streams of 512 keys, and nothing keeps the streams to five.
 
-**What a fix needs.** A watch must read several streams, each with its own lease, or a stream must take more keys. Neither has been tried.
+**Fix, in part.** A stream that may be the sixth sends a request. If that is held up for half a second, the stream ends, and the page's requests pass before its watches ask again.
+A fixed limit of five streams would also have hit pages that use HTTP/2, which a page cannot detect.
 
-**Test.** `TestSixLargeWatchesLeaveAConnection`.
+**What is left.** The sixth stream's watches go back and forth between live and stale, although all keys would fit into five streams. For that a watch must read several streams, each with its own lease. That has not been tried.
+
+**Tests.** `TestAPageWithSixStreamsCanStillRead`. `TestSixLargeWatchesLeaveAConnection` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 1432: hundreds of small watches in a page never settle
 
-State: open
+State: fixed
 
 Found by: a test of browsers' watches from outside
 
@@ -8,6 +8,10 @@ Found by: a test of browsers' watches from outside
 
 **Cause.** By the code, each watch that joins takes the stream over and makes all others regroup. Once that takes over 3 s, they give up and join again.
 
-**What a fix needs.** The watches of one page should be one member, or a newcomer should wait for a regrouping that has begun. Neither has been tried.
+**Fix.** A page's watches choose their groups in turn. Only one of them takes a group's stream over, and it waits for those behind it before it asks the proxy. Only the last in the line has a trial.
 
-**Test.** `TestWatchesThatBeginTogetherAskForFewStreams` shows that each asks for a stream.
+Without that last rule, each watch still asked for a stream where trials were quick.
+
+**Test.** `TestWatchesThatBeginTogetherAskForFewStreams`. Before real proxies, 300 watches are now live after 3.4 s on three busy cores.
+
+**Cost.** More watches join without a trial, so a forbidden or absent key makes their group begin anew once more.

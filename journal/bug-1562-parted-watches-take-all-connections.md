@@ -8,6 +8,8 @@ Found by: a test of the fix of [bug 1430](bug-1430-watches-with-other-claims-fig
 
 **Cause.** Watches whose tokens may not read each other's keys take a stream each, and a browser has six connections to a proxy. Before the fix of bug 1430 the reads were answered, but the watches went stale.
 
-**Options.** None was tried. As for [bug 1422](bug-1422-large-watches-take-all-connections.md), streams beyond five could take turns.
+**Fix, in part.** A sixth stream gives way to requests, as for [bug 1422](bug-1422-large-watches-take-all-connections.md).
 
-**Test.** `TestSixWatchesWithOtherClaimsLeaveAConnection` is expected to fail.
+**What is left.** The sixth watch goes back and forth between live and stale. To keep all six live, a stream would have to take several tokens.
+
+**Tests.** `TestAPageWithSixStreamsCanStillRead`. `TestSixWatchesWithOtherClaimsLeaveAConnection` is expected to fail.

@@ -79,9 +79,6 @@ func TestANewWatchEndsNoStreamOfOtherAbsentKeys(t *testing.T) {
 
 func TestWatchesThatBeginTogetherAskForFewStreams(t *testing.T) {
 	findBrowser(t)
-	if knownbug.MayFail(t, 1432, `ask for \d+ streams`) {
-		return
-	}
 	const script = `await Promise.all(Array.from({ length: 16 }, (_, block) => watching(block, 1)));
 		return streams.length`
 	if asked := countInPage(t, script); asked > 6 {

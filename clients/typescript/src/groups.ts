@@ -5,12 +5,13 @@
  * So a watch with new keys first has a trial, on a stream of its own, which lasts only until their first states have come. If the proxy
  * refuses that, the refusal is the watch's own. Watches with absent keys then share only with each other.
  *
- * A trial takes a connection, so there is only one at a time. A watch that begins meanwhile joins without one, and
+ * A trial takes a connection, so there is only one at a time. A watch that begins meanwhile, or that others wait behind, joins without one, and
  * leaves its group if that is refused, or if it turns out to have absent keys.
  */
 import { watchPath } from "./changes.js";
+import { givingWay } from "./connections.js";
 import { silenceMs } from "./lease.js";
-import { hasLocks, holdIfFree, patiently } from "./locks.js";
+import { hasLocks, holdIfFree, inTurn, isLastTurn } from "./locks.js";
 import { frozenMs, keysOf, Member, ticketsOf } from "./shared.js";
 import { ownSource, type Open, type Piece, type Source } from "./source.js";
 
@@ -34,7 +35,7 @@ export async function sharedSource(url: string, token: string, open: Open, watch
   try {
     const prefix = `fletch-watch-1 ${url} ${await bearer(token)}`;
     await ticketsOf(prefix);
-    const pieces = share(prefix, open, watcher, signal);
+    const pieces = share(prefix, givingWay(url, open), watcher, signal);
     return async () => (await pieces.next()).value;
   } catch {
     return ownSource(open, watcher.keys, signal); // a sandboxed frame may not use locks
@@ -49,9 +50,10 @@ async function* share(prefix: string, open: Open, watcher: Watcher, signal: Abor
     signal.addEventListener("abort", () => turn.abort(), { signal: turn.signal });
     const apart = watcher.hasAbsent();
     try {
-      const member = await patiently(`${prefix} choosing`, frozenMs, async () => {
+      const member = await inTurn(`${prefix} choosing`, frozenMs, async () => {
+        signal.throwIfAborted();
         const { group, needsTrial } = await chooseGroup(prefix, watcher, shunned);
-        if (needsTrial && !tried && (await holdIfFree(`${prefix} trial`, turn.signal))) return undefined;
+        if (needsTrial && !tried && isLastTurn() && (await holdIfFree(`${prefix} trial`, turn.signal))) return undefined;
         shunned.add(group);
         return new Member(group, open, watcher.keys, signal).join();
       });

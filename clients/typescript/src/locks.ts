@@ -53,6 +53,28 @@ export async function patiently<T>(name: string, patienceMs: number, run: () => 
   return run().finally(() => done.abort());
 }
 
+let lastTurn: Promise<unknown> = Promise.resolve();
+let turns = 0;
+
+/** Is `patiently`, but waits for this page's earlier turns however long they take, since they cannot be frozen without it. */
+export function inTurn<T>(name: string, patienceMs: number, run: () => Promise<T>): Promise<T> {
+  const deadline = performance.now() + patienceMs;
+  const turn = lastTurn.then(() => (performance.now() < deadline ? patiently(name, deadline - performance.now(), run) : run()));
+  turns++;
+  lastTurn = turn.catch(() => {}).then(() => turns--);
+  return turn;
+}
+
+/** Tells a turn whether it is the last that this page has asked for. */
+export function isLastTurn(): boolean {
+  return turns === 1;
+}
+
+/** Returns once the turns that this page has asked for so far are over. */
+export async function turnsTaken(): Promise<void> {
+  await lastTurn;
+}
+
 /** Lists the rest of the names of the locks that are held and begin in some way. */
 export async function heldUnder(prefix: string): Promise<string[]> {
   const { held } = await manager!.query();

@@ -1,5 +1,5 @@
 import { silenceMs } from "./lease.js";
-import { heldUnder, hold, patiently } from "./locks.js";
+import { heldUnder, hold, patiently, turnsTaken } from "./locks.js";
 import { ownSource, type Open, type Piece, type Source } from "./source.js";
 
 /** How long a tab is waited for that may be frozen. */
@@ -8,6 +8,9 @@ export const frozenMs = 500;
 const carrierSilenceMs = 1_500;
 /** A watch whose caller leaves this much unread starts a new stream. */
 const mostUnreadBytes = 16 << 20;
+
+/** For each group, the member in this page that is about to list the tickets for a new stream. No other in the page need steal its lock. */
+const gatherers = new Map<string, Member>();
 
 /** A member's request for the next stream. It is the name of a lock, so that it goes with its tab. */
 interface Ticket {
@@ -42,7 +45,7 @@ type Message =
  *
  * The rest decides only how soon there is a stream. A member that has none, or a silent one, steals the carrier's
  * lock, tells the others to regroup, and waits a moment for them to stop reading. They queue for that lock, so
- * one takes over when the carrier's tab is closed.
+ * one takes over when the carrier's tab is closed. It also waits for the watches that its page has begun meanwhile, so one stream serves them all.
  */
 export class Member {
   readonly #group: string;
@@ -92,20 +95,28 @@ export class Member {
 
   #leave(): void {
     for (const part of [this.#membership, this.#round, this.#ticket.lock]) part.abort();
+    this.#stopGathering();
     clearTimeout(this.#silence);
     this.#channel.close();
     this.#inbox.end();
   }
 
   /** Stops reading, and takes part in the next stream. */
-  #begin(role: "waiting" | "carrying"): void {
+  #begin(wish: "waiting" | "carrying"): void {
     if (this.#membership.signal.aborted) return;
+    this.#stopGathering();
+    const role = gatherers.has(this.#group) ? "waiting" : wish;
+    if (role === "carrying") gatherers.set(this.#group, this);
     this.#renewTicket();
     this.#round.abort();
     const { signal } = (this.#round = new AbortController());
     this.#role = role;
     this.#expectWordIn(silenceMs);
     this.#carry(signal, role === "carrying").catch(() => {}).finally(() => signal.aborted || this.#leave());
+  }
+
+  #stopGathering(): void {
+    if (gatherers.get(this.#group) === this) gatherers.delete(this.#group);
   }
 
   #renewTicket(): void {
@@ -162,8 +173,14 @@ export class Member {
     this.#role = "carrying";
     this.#renewTicket();
     await this.#ticket.held;
+    await turnsTaken();
+    round.throwIfAborted();
     this.#post({ type: "regroup" });
-    const waiting = await patiently(`${this.#group} reading`, frozenMs, () => ticketsOf(this.#group));
+    const waiting = await patiently(`${this.#group} reading`, frozenMs, async () => {
+      round.throwIfAborted();
+      this.#stopGathering();
+      return ticketsOf(this.#group);
+    });
     const reminder = setInterval(() => this.#post({ type: "regroup" }), carrierSilenceMs); // or another would take over, and lose the place in the proxy's line
     round.addEventListener("abort", () => clearInterval(reminder));
     const { source, head, tickets } = await this.#ask(waiting, round).finally(() => clearInterval(reminder));
