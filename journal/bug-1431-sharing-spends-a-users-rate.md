@@ -1,6 +1,6 @@
 # Bug 1431: sharing a stream spends a user's rate on her absent keys
 
-State: open
+State: fixed
 
 Found by: a test of browsers' watches from outside
 
@@ -8,6 +8,11 @@ Found by: a test of browsers' watches from outside
 
 **Cause.** A watch that joins ends the shared stream, and each absent key then counts as five requests.
 
-**What a fix needs.** A proxy should not charge for a key that the same user at once watches again. That has not been tried.
+**Fix.** Those five requests pay for the five seconds for which the key's feeds linger. A proxy now remembers until when a user has paid for a key, and charges her only for the time beyond that.
 
-**Test.** `TestANewWatchEndsNoStreamOfOtherAbsentKeys` shows the client's part.
+A stream of its own for each watch with absent keys would help only until the browser's connections ran out.
+
+**Tests.** `TestAUserWhoWatchesAbsentKeysAgainPaysOnceForTheirLingering` and `TestShortStreamsPayForAllTheTimeThatTheirKeyLingers`.
+Before real proxies, such a page got 429 eighteen times in 30 s, and its first watch went stale three times. Now neither happens.
+
+**Cost.** Up to 16,384 entries in a proxy's memory. Keys beyond those are charged as before.

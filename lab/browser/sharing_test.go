@@ -11,7 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/knownbug"
 )
 
-// sharingPage answers its own requests for streams, and lists them. Keys that begin with "absent" are.
+// sharingPage answers its own requests for streams, and lists them.
 const sharingPage = `<link rel="icon" href="data:,"><script type="module">
 	import { Client } from "/fletch.js";
 	const streams = [];
@@ -22,7 +22,7 @@ const sharingPage = `<link rel="icon" href="data:,"><script type="module">
 		streams.push({ keys, signal });
 		return new Response(new ReadableStream({ start(body) {
 			const send = (block) => body.enqueue(new TextEncoder().encode(block + "\n\n"));
-			send(keys.map((key) => "event: object\ndata: " + JSON.stringify({ key, version: key.startsWith("absent") ? 0 : 1 })).join("\n\n"));
+			send(keys.map((key) => "event: object\ndata: " + JSON.stringify({ key, version: 1 })).join("\n\n"));
 			const timer = setInterval(() => send(": " + (Date.now() - began)), 200);
 			signal.addEventListener("abort", () => (clearInterval(timer), body.close()));
 		} }));
@@ -62,18 +62,6 @@ func TestSixLargeWatchesLeaveAConnection(t *testing.T) {
 		return streams.filter(({ signal }) => !signal.aborted).length`
 	if open := countInPage(t, script); open > 5 {
 		t.Errorf("1,560 keys take %d connections", open)
-	}
-}
-
-func TestANewWatchEndsNoStreamOfOtherAbsentKeys(t *testing.T) {
-	findBrowser(t)
-	if knownbug.MayFail(t, 1431, `has ended \d+ times`) {
-		return
-	}
-	const script = `for (const [name, count] of [["a", 1], ["b", 1], ["absent", 14], ["absent-cart", 1]]) await watching(name, count), await sleep(500);
-		return streams.filter(({ keys, signal }) => keys.includes("absent-0") && signal.aborted).length`
-	if ended := countInPage(t, script); ended > 0 {
-		t.Errorf("the stream of 14 absent keys has ended %d times, at the cost of 70 requests each", ended)
 	}
 }
 
