@@ -62,7 +62,7 @@ In the surge, `where` took 0.8 to 1.6 s, `status` 0.6 s and `leave` 2.1 s. A kil
 The lab answered 9,982 a second in its surge on the calm machine, and never answered 37 later ones. With all rows, on the busy one, those were 5,214 and 14,740, and then 6,783 and 3,424. How much of that difference is the machine's is not known.
 `flapping-region`, on ten proxies at four fifths of four cores and with its times halved, left nothing unanswered. At twice that rate its generator fell 30 s behind, and under 100 a second were answered after the faults. That is not traced.
 
-**A third attempt changed nothing.** The machine was calm, and the two cores served about 6,500 a second with JWTs, and 14,000 with a service token. None of these runs had an election.
+**The third part.** The machine was calm, and the two cores served about 6,500 a second with JWTs, and 14,000 with a service token. None of these runs had an election.
 The lab's surge left no later operation unanswered, and 0.4% of the next 30 s took over 1 s. Each other figure is one run of the independent client.
 
 | Offered | Change | Answers a second in the surge | Of its operations, within 1 s | A refusal's mean time | Within 1 s, from 5 s after |
@@ -75,15 +75,19 @@ The lab's surge left no later operation unanswered, and 0.4% of the next 30 s to
 | | 1,280 | 4,458 | 1,014 | 267 ms | 100% |
 | 13,000, one hot block | none | 6,686 | 4,396 | | 100% |
 | | 1,280 | 5,017 | 1,982 | 115 ms | 85% |
-| 25,000, one service token | none | 14,420; 12,612 | 5,066; 3,484 | 340 ms in the second | 87%; 50% |
+| | the door cedes turns | 7,088 | 4,405 | 111 ms | 100% |
+| 25,000, one service token | none | 14,420; 12,612 | 5,066; 3,484 | 340 ms in the second | 82%; 50% |
 | | the longer rush | 12,104 | 3,703 | 272 ms | 45% |
 | | no bound | 13,813 | 4,013 | 200 ms | 59% |
+| | a window's refused get the door's turns | 13,337 | 4,250 | 304 ms | 97% |
+| | **the door cedes turns to the windows**, which was kept | 12,547; 13,102 | 3,754; 4,305 | 300 ms; 378 ms | 74%; 100% |
 
 Without the bound a refusal feeds no copies, but one proxy's polls took half a second. A crowd that ignores its turns could then cause elections, so it was not kept.
 The client often ran out of its 19,200 connections from 25,000 a second on. That softens the load, and the times of refusals leave its own waits out.
 
-With a service token, an operation that is let in takes 1.1 to 1.3 s, so its client sends a copy. The door also counts what a window then refuses as served, and asks its own refused back that much too fast.
-The next thing to try is one schedule of turns for both.
+With a service token, an operation that is let in takes 1.1 to 1.3 s, so its client sends a copy. The door also counted what a window then refused as served. So the more the windows refused, the faster it asked its own refused back.
+Now such a request does not count, and its return takes one of the door's turns: `TestAWindowsRefusalSlowsTheDoorsTurns`. Two runs each do not prove the size of that gain. It costs later turns, of 14 s where they were 3, so more clients give up.
+One schedule for both would cost the refused their seniority at the window.
 
 **What is left.** The aim is 70% of the capacity, quick refusals, and normal waits 5 s after the surge. It is met only with JWTs, on the calm machine.
 - A service's operation costs only about three refusals. A crowd of those soon comes faster than it can be refused, and its copies outlast it.

@@ -70,6 +70,13 @@ func (d *Door) TurnsAway(claim admission.Claim) Verdict {
 	return d.doorway.TurnsAway(claim, d.now())
 }
 
+// RefusedBehind takes the news that a window has refused a request which the door had let in, and has given it a turn.
+func (d *Door) RefusedBehind() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.doorway.turns.Cede()
+}
+
 // Crowded reports whether a poll has lately left anybody waiting.
 func (d *Door) Crowded() bool {
 	d.mu.Lock()

@@ -26,6 +26,16 @@ func (d *Door) Crowd() {
 	d.crowdedUntil = d.now() + time.Hour
 }
 
+// Pace counts so many requests as let in, and returns the gap by which turns are then given.
+func (d *Door) Pace(letIn int) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for range letIn {
+		d.doorway.turns.Count(d.now())
+	}
+	return d.doorway.turns.Gap()
+}
+
 // Waiting counts the requests in the door's lines.
 func (d *Door) Waiting() (count int) {
 	d.mu.Lock()
