@@ -40,13 +40,17 @@ func TestScripts(t *testing.T) {
 		places <- struct{}{}
 		running.Go(func() {
 			defer func() { <-places }()
-			t.Run(c.name, func(t *testing.T) { run(t, program, c.command) })
+			var output []byte
+			if !t.Run(c.name, func(t *testing.T) { output = run(t, program, c.command) }) {
+				// Once more beside the verdict, which comes minutes later, and is all that a shortened log keeps.
+				t.Cleanup(func() { t.Logf("%s failed:\n%s", c.command, output) })
+			}
 		})
 	}
 	running.Wait()
 }
 
-func run(t *testing.T, program, command string) {
+func run(t *testing.T, program, command string) []byte {
 	script := exec.CommandContext(t.Context(), "python3", strings.Fields(command)...)
 	script.Env = append(os.Environ(), "FLETCH_BIN="+program, "PYTHONDONTWRITEBYTECODE=1")
 	script.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} // on which it stops its proxies
@@ -54,6 +58,7 @@ func run(t *testing.T, program, command string) {
 	output, err := script.CombinedOutput()
 	t.Logf("%s:\n%s", command, output)
 	if err != nil {
-		t.Fatal(err)
+		t.Error(err)
 	}
+	return output
 }
