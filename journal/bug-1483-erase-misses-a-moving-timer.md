@@ -11,7 +11,7 @@ That takes a parcel that was 5 s on its way, a failover of the giver, or over 1 
 And a key that changes during each of eight looks in a row, none of which shows a call, is deleted without a condition. A hold in that last moment is missed.
 
 **Fix.** Each second, a leader notes the calls in its outboxes as having just left. That covers a slow parcel, and one from an earlier term.
-If it has had no room to remember a call, it answers no listing for that call's keys for 5 s. The busy key is [bug 1667](bug-1667-erase-misses-a-busy-keys-hold.md), which is open.
+If it has had no room to remember a call, it answers no listing for that call's keys for 5 s. The busy key is [bug 1667](bug-1667-erase-misses-a-busy-keys-hold.md).
 
 **What is left.** One listing can still miss a call if the giver forgets its parcel and fails over while that listing waits. It would take four such failovers in a row to mislead `erase`.
 

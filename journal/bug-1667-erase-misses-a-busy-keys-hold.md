@@ -1,6 +1,6 @@
 # Bug 1667: `erase` can miss a hold that a busy key has just made
 
-State: open
+State: fixed
 
 Found by: a review of the code
 
@@ -8,6 +8,10 @@ Found by: a review of the code
 
 **Cause.** A key that changes during each of eight looks in a row, none of which shows a call, is deleted without a condition.
 
-**Why it is open.** Refusing a key that is written without a pause would leave no way to erase it. A fix needs a way to hold a key's writes back during the look, which has not been built.
+**Fix.** That exception is gone. `erase` deletes only the version whose calls it has looked for, and otherwise fails and says why.
 
-**Test.** `TestABusyKeyIsNotDeletedWithAHoldThatNoLookHasSeen` is expected to fail.
+**Options.** Holding a key's writes back during the look would erase it too, but needs a lock that outlives a request. Such a key has a new value a moment after its delete anyway, so its writer must be stopped in either case.
+
+**Test.** `TestABusyKeyIsNotDeletedWithAHoldThatNoLookHasSeen`.
+
+**Cost.** A key that is written without a pause cannot be erased until its writer stops.

@@ -2,19 +2,16 @@ package undo
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestABusyKeyIsNotDeletedWithAHoldThatNoLookHasSeen(t *testing.T) {
-	if knownbug.Fails(t, 1667, "without a condition") {
-		return
-	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var answer any = struct{}{}
 		switch {
@@ -34,6 +31,7 @@ func TestABusyKeyIsNotDeletedWithAHoldThatNoLookHasSeen(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, err = Erase(t.Context(), c, "cart", CallWait{})
-	t.Log("it ends with", err)
+	if _, err = Erase(t.Context(), c, "cart", CallWait{}); !errors.Is(err, errBusyKey) {
+		t.Errorf("it ends with %v", err)
+	}
 }

@@ -13,9 +13,10 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
-// deleteTries is how often in a row a key may change between the look for its calls and its delete. One that is
-// written faster than that, and has shown no call in all those looks, is deleted as it is.
+// deleteTries is how often in a row a key may change between the look for its calls and its delete.
 const deleteTries = 8
+
+var errBusyKey = errors.New("it was not erased, since it keeps being written, and any write may add a follow-up that needs it. Stop its writer, and erase it again")
 
 // Erase deletes a key once no follow-up needs it, and begins the erasure of all the values that it has had.
 func Erase(ctx context.Context, c *client.Client, key string, wait CallWait) (client.Erasure, error) {
@@ -29,10 +30,10 @@ func Erase(ctx context.Context, c *client.Client, key string, wait CallWait) (cl
 		case err != nil || seen.version == 0:
 		case seen.obstacle != "":
 			try, err = 0, wait.Await(ctx, c, key)
-		case try < deleteTries:
+		case try <= deleteTries:
 			err = c.Delete(ctx, key, client.IfVersion(seen.version))
 		default:
-			err = c.Delete(ctx, key)
+			err = errBusyKey
 		}
 		if err == nil && seen.obstacle != "" || hasStatus(err, http.StatusPreconditionFailed) {
 			continue
