@@ -318,11 +318,12 @@ Under 100%, none of this holds up a [follow-up](../docs/follow-ups.md#limits) fo
 From 70% on, a shelf takes no objects for good but those of a shelf that retires, and a few busy ones. It borrows what its operations need.
 At any level, a shelf gives values of over 4 KiB to operations at an 80th of its proxy's share a second, and at least 2 MiB a second. The oldest operation goes first.
 Reads, retries of writes that have run, failovers and rebuilds go on at any pressure. Writes resume by themselves once there is room.
-A proxy is given a lost one's replica, or a retiring shelf's objects, only if it stays under 70%, or [under 85%](bug-1306-survivors-pass-their-memory.md) if it is at most half as full again as that shelf's emptiest voter.
+A proxy is given a lost one's replica, or a retiring shelf's objects, only if it stays under 70%, or is at most half as full again as that shelf's emptiest voter.
 The same goes for a shelf that it would adopt. A proxy is given its own shelf even without room, unless it has less memory than one of the voters and the shelf would take it beyond its share, or beyond 70% by itself.
 It then gets a new shelf after `--retire-after`, once another has room for the old one's objects. A proxy that restarts still loads all that is on its disk, and keeps the replicas in which it was not replaced, so do not give it less memory than those need.
 A recovery prefers proxies that have room, but does not wait for any.
-Where no proxy has room, a shelf keeps its dead voters until proxies are added, and a leave waits. `fletch status` names such shelves.
+Where no proxy has room, a shelf keeps its dead voters until proxies are added, and a leave waits. `fletch status` names such shelves. In a cluster that is full everywhere, losing proxies
+can still take the survivors beyond their share, and at about 180% beyond `--memory`.
 
 A holder also spaces out its large operations, to about 8 MiB a second of writes over 4 KiB and 64 MiB a second of answers
 over 32 KiB, in each of three classes of size. While its syncs take over 10 ms, those writes go up to 16 times slower, and they take up to four seconds to recover. A proxy has
