@@ -551,3 +551,6 @@ A tester who had not made the change read each of these.
 | `TestTheStartsThatACrowdEarnsGoToTheHighestPriorityThatWaits` | The least quota is 58 for 64 | a tenth looser on how many start, as strict on who gets them |
 | `TestARevokedTokensConnectionDoesNotOutlastASlowOperation` | It waits 20 s for 3 | looser. Its test in `admit` and a check of the interval now hold the two seconds without a real clock |
 | The tests of compiled modules | They count those that have code. Only one may be compiled again at once | as strict, or stricter |
+| `TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare` | The cluster settles before the shares are set | as strict: the same deaths and demand. It is still expected to fail |
+| The simulator's `votesThroughout` | A change that only updates a voter no longer counts as its removal | stricter: such a voter, too, must not erase its replica |
+| `test/operators/id_runs_twice.py` | It picks its victims later, and starts over, up to five times, if the call outlived its shelf and the retry got the same answer | stricter: a pass still needs the 410, and now an unchanged `first`. A second run of the ID never leads to a new start |
