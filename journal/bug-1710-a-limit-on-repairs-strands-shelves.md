@@ -4,7 +4,7 @@ State: fixed
 
 Found by: a test of a fix of [bug 1306](bug-1306-survivors-pass-their-memory.md), on real processes
 
-**How it showed.** Nine proxies in three regions were filled until they refused new objects. The fullest then had 83% or 84% of its share. One proxy of each region was killed, 30 s apart.
+**How it showed.** Nine proxies in three regions were filled until they refused new objects. The fullest then had 83% or 84% of its share. One proxy of each region was killed, 30 s apart. This is how they stood 30 s after the last:
 
 | Repairs | First run | Second run | Fullest survivor |
 |---|---|---|---|
