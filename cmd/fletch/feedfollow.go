@@ -52,7 +52,11 @@ PostgreSQL's password may be in $PGPASSWORD or ~/.pgpass.`,
 		if err := f.check(); err != nil {
 			return err
 		}
-		feed, err := findFeed(ctx, c, f.Feed)
+		var feed client.Feed
+		err := f.Prepare(ctx, func() (err error) {
+			feed, err = findFeed(ctx, c, f.Feed)
+			return err
+		})
 		if err != nil {
 			return err
 		}

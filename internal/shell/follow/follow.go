@@ -76,20 +76,36 @@ func (f *Follower) Run(ctx context.Context) error {
 		case IsGap(err) && f.OnGap == Resnapshot, refused != nil && refused.Code == "snapshot_expired":
 			f.Note("%v; taking a new snapshot", err)
 			fresh = true
-		case !passes(err) || f.UntilCaughtUp && !errors.Is(err, errSilent):
+		case !f.waitsOut(ctx, err):
 			return err
-		default:
-			f.Note("%v; trying again", err)
-			select {
-			case <-ctx.Done():
-			case <-time.After(retryEvery):
-			}
 		}
 	}
 	if f.UntilCaughtUp {
 		return fmt.Errorf("stopped before it had caught up: %w", ctx.Err())
 	}
 	return nil
+}
+
+// Prepare repeats a step that must come before Run, through the outages that Run would outlast.
+func (f *Follower) Prepare(ctx context.Context, step func() error) error {
+	for {
+		if err := step(); err == nil || ctx.Err() != nil || !f.waitsOut(ctx, err) {
+			return err
+		}
+	}
+}
+
+// waitsOut reports whether to try again after an error, and if so pauses first.
+func (f *Follower) waitsOut(ctx context.Context, err error) bool {
+	if !passes(err) || f.UntilCaughtUp && !errors.Is(err, errSilent) {
+		return false
+	}
+	f.Note("%v; trying again", err)
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryEvery):
+	}
+	return true
 }
 
 // IsGap reports whether an error is one to which a GapRule applies.
