@@ -96,6 +96,8 @@ func addFindings(status *client.Status, found *findings) {
 	for i := range status.Proxies {
 		p := &status.Proxies[i]
 		switch answered, asked := found.Answered(object.ProxyID(p.ID)); {
+		case answered && p.State == atlas.Leaving.String():
+			p.Up = true
 		case answered && !p.Up:
 			p.Up, p.State = true, atlas.Up.String()
 		case asked && !answered && p.Up:
@@ -218,7 +220,7 @@ func (v view) describeProxies(parents map[object.ProxyID]object.ProxyID, cluster
 
 func (v view) up(id object.ProxyID) bool {
 	p := v.Proxy(id)
-	return p != nil && (p.State == atlas.Up || p.State == atlas.Leaving)
+	return p != nil && (p.State == atlas.Up || p.State == atlas.Leaving && p.SilentIn == 0)
 }
 
 func (v view) describeRegions() []client.RegionStatus {
