@@ -119,9 +119,8 @@ func TestARestoreThatGetsNowhereEndsAndSaysThatTheClusterIsClosed(t *testing.T) 
 	}
 }
 
-// Bug 1048.
-func TestABackupOverANarrowLinkFetchesEverythingOnce(t *testing.T) {
-	const shelves = 40
+// pagedShelves answers for some shelves of one page each. It also tells how many bytes those take.
+func pagedShelves(shelves int) (proxy http.HandlerFunc, bytes int) {
 	cluster := &scripted{url: "http://proxy.invalid", cuts: []client.Cut{{Number: 1}}}
 	summary := backup.Summary{Entries: 2}
 	for id := range object.ShelfID(shelves) {
@@ -132,21 +131,50 @@ func TestABackupOverANarrowLinkFetchesEverythingOnce(t *testing.T) {
 		summary.Buckets = append(summary.Buckets, backup.BucketCopy{ID: object.BucketID{Number: uint16(n)}})
 	}
 	value := fmt.Appendf(nil, "%q", strings.Repeat("x", backup.PageBytes))
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/parts" {
+			cluster.ServeHTTP(w, r)
+			return
+		}
+		answer, _ := summary.MarshalMsg(nil)
+		if key := object.Key(r.FormValue("shelf")); r.FormValue("from") != "" {
+			answer, _ = (&backup.Page{Entries: []backup.Entry{{Key: key, Name: true}, {Key: key, Value: value}}}).MarshalMsg(nil)
+		}
+		_, _ = w.Write(answer)
+	}, shelves * (len(value) + summary.Msgsize())
+}
+
+// Bug 1048.
+func TestABackupOverANarrowLinkFetchesEverythingOnce(t *testing.T) {
+	const shelves = 40
+	proxy, bytes := pagedShelves(shelves)
 	synctest.Test(t, func(t *testing.T) {
-		link := &narrowLink{proxy: func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != "/v1/parts" {
-				cluster.ServeHTTP(w, r)
-				return
-			}
-			answer, _ := summary.MarshalMsg(nil)
-			if key := object.Key(r.FormValue("shelf")); r.FormValue("from") != "" {
-				answer, _ = (&backup.Page{Entries: []backup.Entry{{Key: key, Name: true}, {Key: key, Value: value}}}).MarshalMsg(nil)
-			}
-			_, _ = w.Write(answer)
-		}}
+		link := &narrowLink{proxy: proxy}
 		m, err := Take(t.Context(), link.client(t), folder(t.TempDir()), TakeOptions{})
-		if err != nil || m.Objects != shelves || link.carried > shelves*(len(value)+summary.Msgsize()) {
+		if err != nil || m.Objects != shelves || link.carried > bytes {
 			t.Errorf("%d pages take %d bytes, and end with %v", shelves, link.carried, err)
+		}
+	})
+}
+
+// Bug 1642. A proxy cuts off an answer that gets too small a share of its link.
+func TestABackupTriesItsLinkWithOnePage(t *testing.T) {
+	proxy, _ := pagedShelves(6)
+	synctest.Test(t, func(t *testing.T) {
+		link := &narrowLink{}
+		var carried []int // when each page was asked for
+		link.proxy = func(w http.ResponseWriter, r *http.Request) {
+			if r.FormValue("from") != "" {
+				link.mu.Lock()
+				carried = append(carried, link.carried)
+				link.mu.Unlock()
+			}
+			proxy(w, r)
+		}
+		_, err := Take(t.Context(), link.client(t), folder(t.TempDir()), TakeOptions{})
+		must(t, err)
+		if between := carried[1] - carried[0]; between < backup.PageBytes {
+			t.Errorf("the second page was asked for after %d bytes of the first", between)
 		}
 	})
 }
