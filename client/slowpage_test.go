@@ -13,7 +13,7 @@ import (
 	"github.com/halden-market/fletch/client"
 )
 
-// narrowLink brings a page of a feed at 16 KiB a second, unless it leads to a silent proxy. It stalls after some bytes.
+// narrowLink brings a page at 16 KiB a second, unless it leads to a silent proxy. It stalls after some bytes.
 type narrowLink struct{ stallsAfter int }
 
 func (l narrowLink) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -61,6 +61,26 @@ func TestAPageOfAFeedIsWaitedForWhileItKeepsArriving(t *testing.T) {
 		}
 		began := time.Now()
 		if err := read(64<<10, "http://narrow"); !errors.Is(err, context.DeadlineExceeded) || time.Since(began) > time.Minute {
+			t.Errorf("a page that stalled ended after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+// Bug 1643.
+func TestAPageOfAListingIsWaitedForWhileItKeepsArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := func(stallsAfter int) error {
+			c, err := client.New(client.Config{URLs: []string{"http://silent", "http://narrow"}, Token: "secret", Transport: narrowLink{stallsAfter}})
+			if err == nil {
+				_, err = c.ListObjects(t.Context(), "", "", 0)
+			}
+			return err
+		}
+		if err := list(2 << 20); err != nil {
+			t.Error(err)
+		}
+		began := time.Now()
+		if err := list(64 << 10); !errors.Is(err, context.DeadlineExceeded) || time.Since(began) > time.Minute {
 			t.Errorf("a page that stalled ended after %v: %v", time.Since(began), err)
 		}
 	})
