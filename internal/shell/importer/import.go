@@ -35,6 +35,7 @@ type Import struct {
 	mu    sync.Mutex
 	state *state
 	total int
+	link  *link
 }
 
 // Counts says what has become of the rows, or would.
@@ -122,6 +123,7 @@ func (im *Import) send(ctx context.Context, rows *survey) error {
 	}
 	writers, ctx := errgroup.WithContext(ctx)
 	underWay := newWindow(im.Parallel)
+	im.link = newLink(im.Parallel)
 	count, earlier := 0, state{Reached: im.state.Reached, Unfinished: slices.Clone(im.state.Unfinished)}
 	err := im.Each(func(row Row) error {
 		if row.Problem != nil || rows.refusals[region(row.Key)] != nil {
@@ -175,7 +177,7 @@ func (im *Import) write(ctx context.Context, row Row) (result, error) {
 			return result{Counts{Created: 1}, witness{row.Key, version}}, err
 		}
 	}
-	existing, err := whenThereIsRoom(ctx, func() (client.Object, error) { return im.Cluster.Get(ctx, row.Key) })
+	existing, err := across(ctx, im.link, func() (client.Object, error) { return im.Cluster.Get(ctx, row.Key) })
 	done := result{witness: witness{row.Key, existing.Version}}
 	switch {
 	case err != nil:
@@ -199,7 +201,17 @@ func (im *Import) write(ctx context.Context, row Row) (result, error) {
 
 func (im *Import) put(ctx context.Context, row Row, options ...client.Option) (uint64, error) {
 	options = append(options, client.WithPriority(client.Low))
-	return whenThereIsRoom(ctx, func() (uint64, error) { return im.Cluster.Put(ctx, row.Key, json.RawMessage(row.Value), options...) })
+	inDoubt := false
+	return across(ctx, im.link, func() (uint64, error) {
+		version, err := im.Cluster.Put(ctx, row.Key, json.RawMessage(row.Value), options...)
+		switch e, _ := errors.AsType[*client.Error](err); {
+		case client.OutcomeOf(err) == client.Unknown:
+			inDoubt, options = true, append(options, client.WithID(e.ID))
+		case client.OutcomeOf(err) == client.Refused && inDoubt:
+			e.Outcome = client.Unknown
+		}
+		return version, err
+	})
 }
 
 // whenThereIsRoom repeats a request for as long as the cluster refuses it in favour of others.
