@@ -23,6 +23,11 @@ const (
 	// parcels are sent again, and stalledAfter before it is given no more.
 	resendAfter  = 400 * time.Millisecond
 	stalledAfter = time.Second
+	// A taker may be silent because its link is full. So a lane's probes send large parcels
+	// again at probeRate bytes a second at most, but for one probe every longestProbeGap.
+	largeParcel     = 64 << 10
+	probeRate       = 32 << 10
+	longestProbeGap = 8 * time.Second
 )
 
 // giver is the sending end of the shelf's lanes.
@@ -47,10 +52,12 @@ type outbound struct {
 	waitingSince time.Duration // for the taker's next answer; 0 if no parcel is out
 	sentAt       time.Duration // from when laneTimeout runs
 	usedAt       time.Duration // when a new parcel last left
+	nextProbe    time.Duration // none is sent before this
 
 	// A lane catches up after its taker has missed a parcel, and so has dropped those that followed.
 	window int    // how many parcels may be on the way again; 0 if it is not catching up
 	resent uint64 // the last number that was sent again, and may still arrive
+	copied uint64 // the highest that ever was
 }
 
 func newGiver(w wiring, open func() bool) giver {
@@ -80,6 +87,14 @@ func (g *giver) stalled(id shelf.Lane) bool {
 	l := g.lanes[id]
 	return l != nil && l.waitingSince != 0 && len(g.pipeline.Draft.Lane(id).Outbox) > 0 &&
 		(l.window > 0 || g.env.Now-l.waitingSince > stalledAfter || len(g.pipeline.Draft.Lane(id).Outbox) >= g.env.Scale.Of(outboxLimit))
+}
+
+// resending reports whether a shelf has yet to confirm a large parcel that it is being sent again, or that an earlier leader left.
+func (g *giver) resending(to object.ShelfID) bool {
+	return slices.ContainsFunc([]shelf.Lane{{Peer: to}, {Peer: to, Express: true}}, func(id shelf.Lane) bool {
+		parcels := g.sendable(id)
+		return len(parcels) > 0 && (g.lane(id).sentAt == 0 || parcels[0].Number <= g.lane(id).copied) && parcels[0].Size() >= largeParcel
+	})
 }
 
 // Transfer describes an object's move to a shelf. With visit, an object that leaves its
@@ -372,19 +387,28 @@ func (g *giver) catchUp(id shelf.Lane) {
 // so of many parcels it gets only the last. If it lacks the others, it will say so.
 func (g *giver) probe(id shelf.Lane) {
 	l := g.lane(id)
+	l.sentAt = g.env.Now
+	if g.env.Now < l.nextProbe {
+		return
+	}
 	l.window, l.resent = 0, 0 // what was sent again may be lost too
 	parcels := g.sendable(id)
 	if len(parcels) > g.env.Scale.Of(probeLimit) {
 		parcels = parcels[len(parcels)-1:]
 	}
+	bytes := 0
 	for _, parcel := range parcels {
+		if size := parcel.Size(); size >= largeParcel {
+			bytes += size
+		}
 		g.offer(id, parcel)
 	}
+	l.nextProbe = g.env.Now + min(time.Duration(bytes)*time.Second/probeRate, longestProbeGap)
 }
 
 func (g *giver) offer(id shelf.Lane, parcel *shelf.Parcel) {
 	l := g.lane(id)
-	l.sentAt = g.env.Now
+	l.sentAt, l.copied = g.env.Now, max(l.copied, parcel.Number)
 	if l.waitingSince == 0 {
 		l.waitingSince = g.env.Now
 	}

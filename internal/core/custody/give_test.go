@@ -3,6 +3,7 @@ package custody
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -83,5 +84,31 @@ func TestALaneIsGivenNoMoreUntilItHasCaughtUp(t *testing.T) {
 	}
 	if r.answerGap(few); !r.CanGive(far) {
 		t.Error("all parcels are on the way, and yet no more can be given")
+	}
+}
+
+// Bug 1640.
+func TestASilentTakerIsNotFloodedWithCopiesOfALargeParcel(t *testing.T) {
+	r, copies := behind(1, 200_000), 0
+	for range 10 {
+		r.env.Now += time.Second
+		r.handoff.tick()
+		copies += len(sent[*wire.Parcel](r))
+	}
+	if copies != 2 {
+		t.Errorf("%d copies were sent in ten seconds, want 2", copies)
+	}
+}
+
+// Bug 1640.
+func TestBulkWaitsForAParcelThatIsSentAgain(t *testing.T) {
+	r := behind(1, 200_000)
+	r.handoff.resendTo(far)
+	if room := r.maintenance.room(far); room > 0 {
+		t.Errorf("there is room for %d bytes behind the copy", room)
+	}
+	r.Receive(&wire.Taken{Giver: here, Taker: far, Number: 1})
+	if r.maintenance.room(far) <= 0 {
+		t.Error("there is no room once it has been taken")
 	}
 }
