@@ -10,7 +10,7 @@ Found by: a review of the fix of [bug 1102](bug-1102-removed-proxies-found-a-sec
 
 **Fix.** A certificate now says if its lineage goes on. A proxy that knows none of the eight keys asks for all, after the handshake (`pki/lineage.go`).
 They come oldest first, and each is checked before the next is read. So a stranger still costs one verification, and nothing of hers is kept.
-Earlier releases ignore the note in the certificate, and are never asked.
+Earlier releases ignore the note in the certificate, and are never asked. So the copy and a member must both run a release with this fix.
 
 **An option that lost.** To show another eight steps in each handshake. Visits are 2 s apart, so a long lineage would outlast the copies' wait of 5 s.
 

@@ -554,3 +554,4 @@ A tester who had not made the change read each of these.
 | `TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare` | The cluster settles before the shares are set | as strict: the same deaths and demand. It is still expected to fail |
 | The simulator's `votesThroughout` | A change that only updates a voter no longer counts as its removal | stricter: such a voter, too, must not erase its replica |
 | `test/operators/id_runs_twice.py` | It picks its victims later, and starts over, up to five times, if the call outlived its shelf and the retry got the same answer | stricter: a pass still needs the 410, and now an unchanged `first`. A second run of the ID never leads to a new start |
+| `TestAMemberProvesItsJoinToACopyFromNineSponsorsAgo` | It is no longer expected to fail. The proof may follow the handshake, where it had to be in it | as strict on who is believed, and another's lineage must fail. It calls the steps itself, so `TestACopyMeetsAMemberFromManySponsorsLater` holds that links take them |

@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -116,4 +117,19 @@ func TestNothingElseShowsACommitBeforeItHasAWitness(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The write's own witness knows only of the shelf that took the object.
+func TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver(t *testing.T) {
+	if knownbug.Fails(t, 1720, "though 1 was acknowledged") {
+		return
+	}
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		taker := d.voters[slices.IndexFunc(d.voters, func(m *sim.Machine) bool { return m.Region != "osaka" })]
+		story.Intercept(s, reportsOn(d.id))
+		s.MustPut(taker.Name, d.key, "1")
+		d.restore()
+		d.expectStopped()
+	}, story.Pull)
 }
