@@ -9,6 +9,8 @@ Found by: a reading of [the bound on old disks](bug-1461-no-witness-is-left.md)
 - A witness denied a commit, restarted, and then took the parcel of that commit. The restored giver still had the object.
 - An answer was on its way to a proxy that counted as silent. The restored voters did not wait for that one, and served the value before it.
 
+The second also showed once on twelve real proxies at ff1e3cd8, with most atlas voters paused. A silent proxy was paused before its answer came, and thawed after the restore. Two buyers both got 200 and version 132.
+
 **Cause.** [A proxy doubted late messages](bug-1193-a-message-outlasts-the-inquiry.md) only if its present process had spoken as a witness.
 
 **Fix.** From cluster version 3, a proxy that has restarted acts as if it had spoken of every shelf.
