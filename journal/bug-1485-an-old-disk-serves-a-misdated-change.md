@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by: a review of the fix of [bug 1040](bug-1040-old-disk-serves-erased-value.md). It has not been tried on real processes
+Found by: a review of the fix of [bug 1040](bug-1040-old-disk-serves-erased-value.md). Its case passes on real processes
 
 **How it shows.** Most clocks were ahead when a value was written. It is erased before that date comes, and a proxy then starts on an older disk. Its feed has the value.
 Such a disk also brings a value back if a recovery takes it for a shelf's best survivor, after the erasure has ended. The report then lists the key.
@@ -11,6 +11,8 @@ Such a disk also brings a value back if a recovery takes it for a shelf's best s
 
 **Fix.** A receipt stays until its date has come, so the receipts show which future dates are in use, even if feeds have dropped their changes.
 Proxies tell each other those as they agree on an erasure, and its entry in the ledger covers them too (`erasure/misdated.go`). The recovery is [bug 1666](bug-1666-a-recovery-revives-an-erased-value.md), which is open.
+
+Not every wrong date is in a receipt: see [bug 1730](bug-1730-no-receipt-shows-a-wrong-date.md).
 
 **What lost.** Going by versions alone would hide new values for good if an erasure names too high a version, or if versions repeat after a shelf has gone on from old disks.
 

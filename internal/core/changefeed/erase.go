@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -92,6 +93,32 @@ func (s *Store) Erased() (id atlas.Version) {
 	return id
 }
 
+// ErasedDates has the dates of the changes that this run's erasures have covered, but for those that have surely come.
+func (s *Store) ErasedDates() (spans []object.Span) {
+	s.locked(func() { spans = s.erasedDates.Later })
+	return spans
+}
+
+// eraseRun is eraser.apply, and adds to ErasedDates. That takes in changes that have lost their values before a restart.
+func (s *Store) eraseRun(e eraser, r run) (_ run, changed bool) {
+	if past := s.Past(); len(e) > 0 && r.newest > past {
+		_ = Each(r.records, func(record *Record, _ []byte) bool { // a store has encoded them
+			if at := record.At; at > past && slices.ContainsFunc(record.Changes, func(c Change) bool { return e.covers(&c, at) }) {
+				s.noteErased(at)
+			}
+			return true
+		})
+	}
+	return e.apply(r)
+}
+
+func (s *Store) noteErased(at object.Millis) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ahead := slices.DeleteFunc(slices.Clone(s.erasedDates.Later), func(span object.Span) bool { return span.Last <= s.past })
+	s.erasedDates = object.Dates{Later: ahead}.With(object.Span{First: at, Last: at}, 0)
+}
+
 // erase takes a step through the segments that were written before the atlas's erasures.
 // Flushed says that all records which were waiting have just been written by this atlas.
 func (s *Store) erase(a *atlas.Atlas, flushed bool) error {
@@ -153,7 +180,7 @@ func (s *Store) erasedCopy(seg, was *segment, e eraser) (data []byte, blocks []b
 		}
 		encoded := reader.packed
 		whole += int64(len(encoded))
-		if r, changed := e.apply(r); changed {
+		if r, changed := s.eraseRun(e, r); changed {
 			encoded, b.header = encodeBlock(nil, &r)
 			found = true
 		}

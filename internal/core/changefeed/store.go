@@ -37,6 +37,7 @@ type Store struct {
 	unwritten     int // bytes
 	asked, synced Ticket
 	erased        atlas.Version
+	erasedDates   object.Dates  // see ErasedDates
 	past          object.Millis // see env.Env.Past
 	round         round
 	disk          diskState

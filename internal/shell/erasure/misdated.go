@@ -9,8 +9,8 @@ import (
 
 // misdated has the future dates that changes may bear already, from clocks that were ahead. A ledger's entry must cover those too.
 //
-// Feeds may have dropped such a change, but its receipt stays until its date has come. So each proxy goes by
-// the receipts that it sees, and hears of the others' as they agree on an erasure.
+// Each proxy goes by the changes that it erases in its feeds. Those may have dropped one, so it also goes by the receipts
+// that it sees, whose IDs the same clocks may have dated. It hears of the others' dates as they agree on an erasure.
 type misdated struct {
 	mu    sync.Mutex
 	dates object.Dates
