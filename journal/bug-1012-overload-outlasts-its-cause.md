@@ -89,10 +89,26 @@ With a service token, an operation that is let in takes 1.1 to 1.3 s, so its cli
 Now such a request does not count, and its return takes one of the door's turns: `TestAWindowsRefusalSlowsTheDoorsTurns`. Two runs each do not prove the size of that gain. It costs later turns, of 14 s where they were 3, so more clients give up.
 One schedule for both would cost the refused their seniority at the window.
 
+**A test of the later turns.** Six proxies shared one core, and the Go and Python clients made checkouts beside the crowd. Each pair is one run without the ceding and one with it.
+
+| The surge | Mean `Retry-After` in the worst second | Slowest checkout | Checkouts that failed |
+|---|---|---|---|
+| 14,000 a second for 3 s, one service token | 5 s; 11 s | 10.3 s; 8.4 s | none |
+| 9,000 for 8 s | 5 s; 21 s | 20.4 s; 14.6 s | none |
+| 9,000 for 3 s, one hot block | 2 s; 3 s | 5.1 s; 5.5 s | none |
+| 7,000 for 4 s, one hot block, JWTs | 10 s; 12 s | 2.8 s; 1.8 s | none |
+
+Reads wait long. In a repeat of the first row with the ceding, no checkout failed, but reads that began in the 5 s after the surge took 18 s at the median. There is no calm run without it to compare.
+
+The first two rows were also run on the busy machine. Both programs then collapsed under the usual 1,500 a second, with many 5xx, and nearly every checkout of the next 10 s failed after its 30 s.
+In those 10 s, 1,306 and 245 were answered a second without the ceding, and 144 and 46 with it. The latter runs were about twice as slow even before their surges, so they compare badly. The collapse is not traced.
+
 **What is left.** The aim is 70% of the capacity, quick refusals, and normal waits 5 s after the surge. It is met only with JWTs, on the calm machine.
 - A service's operation costs only about three refusals. A crowd of those soon comes faster than it can be refused, and its copies outlast it.
   `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` shows that limit on a doorway with the measured costs, and is expected to fail.
-  A refusal there costs 10.3% of an operation. So a door that refuses all the rest in time has at most 54% left for work, and only a cheaper refusal can pass it.
+  A refusal there costs 10.3% of an operation. So a door that refuses all the rest in time has at most 54% left for work, or 58% if the last second's refusals are left untold, as the test allows.
+  The test demands 70%, and its costs are constants: 120 µs for a refusal, and 1,170 µs for an operation. So no change of the product can pass it by refusing in time.
+  A refusal would have to cost about 82 µs, and the constants would have to be measured again. The test records the aim, and will not notice a fix.
 - The refused return at half of the capacity, and from a window at all of it. With the usual load, that can be an overload again, as with the hot block.
 - Not run: TLS, `record-sale`, and large fleets.
 

@@ -561,3 +561,4 @@ A tester who had not made the change read each of these.
 | `TestAnErasureThroughNoVersionCoversAllOfADeletedKeysValues` | A test of the API replaces bug 1545's expected failure in the ledger | as strict for a request to a proxy of this release, together with `TestAnErasureThatHasEndedStillHidesItsValues`. The command of 4fe11fcb and an old disk pass on real processes |
 | `TestAPauseBeforeAStepMakesATableNoFresher` | Its page says when it was asked for | as strict: the pause and the limit stay. It does not show that the client sets that time, which a real follower did |
 | `TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges` | It is no longer expected to fail, and also checks the position | stricter |
+| `TestAUserHasOnlyHerShareOfConnections` | Each connection beyond her share must announce its end and be closed, and none within it may announce one. Before, only her oldest had to be closed | stricter on her limit, under the new rule of bug 1200. It still fails for its breakage, and if a surplus connection stays open |
