@@ -14,8 +14,10 @@ func (f *fake) LastVersion(object.Key, time.Duration) (object.Version, bool) { r
 func TestAnErasureThroughNoVersionCoversAllOfADeletedKeysValues(t *testing.T) {
 	h := start(t, Config{})
 	h.edit(func(a *atlas.Atlas) { a.Format.InUse = atlas.FeedsSince })
+	h.mu.Lock()
 	h.values["live"] = object.Value{Version: 7, JSON: []byte("1")}
 	h.values["again"] = object.Value{Version: 8, JSON: []byte("1")}
+	h.mu.Unlock()
 	h.expect(h.send("POST /v1/erasures", `{"key":"live","through_version":0}`), http.StatusBadRequest, "has a value")
 	for _, key := range []string{"gone", "again"} {
 		h.expect(h.send("POST /v1/erasures", `{"key":"`+key+`","through_version":0}`), http.StatusOK, "")
