@@ -211,6 +211,10 @@ func withoutEmptyEnd(cells []string) []string {
 // isOtherHeader reports whether a row names the key's columns, in any places. The rows after it would get wrong fields.
 // If it names only one column, that must be spelt as the header or the user has it, since "ID" is a country.
 func (t *table) isOtherHeader(cells []string) bool {
+	hasDatum := func(i int) bool { return i < len(cells) && isDatum(cells[i]) && columnNamed(t.header, cells[i]) < 0 }
+	if slices.ContainsFunc(t.keyColumns, hasDatum) {
+		return false
+	}
 	misspelt := func(i int) bool { return !slices.Contains(cells, t.header[i]) && !slices.Contains(cells, t.columns[i]) }
 	if !slices.ContainsFunc(t.keyColumns, misspelt) {
 		return true
@@ -221,6 +225,21 @@ func (t *table) isOtherHeader(cells []string) bool {
 	named := slices.DeleteFunc(slices.Clone(t.header), func(name string) bool { return name == "" || columnNamed(cells, name) < 0 })
 	return len(named) > 1
 }
+
+// isDatum reports whether a cell looks like a number, a code or an address for mail, and not like a column's name.
+func isDatum(cell string) bool {
+	var digits, letters int
+	for _, r := range cell {
+		if unicode.IsDigit(r) {
+			digits++
+		} else if unicode.IsLetter(r) {
+			letters++
+		}
+	}
+	return digits >= max(letters, 1) || mailAddress.MatchString(cell)
+}
+
+var mailAddress = regexp.MustCompile(`^\S+@\S+\.\S+$`)
 
 var totals = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum):?$`)
 

@@ -14,9 +14,29 @@ func TestAHeaderInAnotherCaseOrPlaceIsNoRow(t *testing.T) {
 		"id,name\nID,Indonesia\n":                      false,
 		"id,country\n1,ID\n":                           false,
 	} {
-		_, err := importsTo(t, table, func(string, string) bool { return true })().Run(t.Context())
-		if (err != nil) != stops || stops && !strings.Contains(err.Error(), "looks like a header") {
-			t.Errorf("%q ends with %v", table, err)
-		}
+		expectStop(t, table, stops)
+	}
+}
+
+func TestARowWithAPlainKeyMayNameColumns(t *testing.T) {
+	for table, stops := range map[string]bool{
+		"id,proof\n7,id\n":                            false,
+		"id,proof\nA1,card\nA2,id\n":                  false,
+		"id,login\nbo@example.com,id\n":               false,
+		"id,phone,first,second\nSKU-123,5,Phone,ID\n": false,
+		"id,2027\n1,5\n2027,id\n6,2\n":                true,
+		"id,q1\n1,5\nQ1,ID\n6,2\n":                    true,
+		"id,2026,name\n1,5,a\nid,2027,name\n2,6,b\n":  true,
+		"Id,Summer Fest\nprice 2027,id\n5,a\n":        true,
+	} {
+		expectStop(t, table, stops)
+	}
+}
+
+func expectStop(t *testing.T, table string, stops bool) {
+	t.Helper()
+	_, err := importsTo(t, table, func(string, string) bool { return true })().Run(t.Context())
+	if (err != nil) != stops || stops && !strings.Contains(err.Error(), "looks like a header") {
+		t.Errorf("%q ends with %v", table, err)
 	}
 }
