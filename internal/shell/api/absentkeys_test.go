@@ -39,3 +39,24 @@ func TestShortStreamsPayForAllTheTimeThatTheirKeyLingers(t *testing.T) {
 		t.Errorf("she pays for %v, and another user for %v", paid, others)
 	}
 }
+
+func TestWhatAUserHasPaidOutlastsAProxysLastStream(t *testing.T) {
+	t.Parallel()
+	const rate, keys, streams = 40, 20, 4 // one stream's end takes half of her burst
+	h := start(t, Config{})
+	l := h.login(rate, 0)
+	for range streams {
+		stream := h.listen(l.token("ann"), keyRange("public/", 1000, keys))
+		for i := range keys {
+			h.publish(object.Key(fmt.Sprint("public/", 1000+i)), 1, "")
+		}
+		must(t, stream.body.Close())
+		h.awaitWatchers("public/1000", 0)
+		eventually(t, "the writer had ended", func() bool {
+			h.server.streams.mu.Lock()
+			defer h.server.streams.mu.Unlock()
+			return !h.server.streams.writing
+		})
+	}
+	h.expect(h.send("GET /v1/caller", "", l.as("ann")), 200, "")
+}

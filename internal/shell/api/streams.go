@@ -23,6 +23,9 @@ type streams struct {
 
 	events, stales, dropped, evicted atomic.Uint64
 
+	// prepaid is the writer's, and passes to the next.
+	prepaid prepaidKeys
+
 	mu       sync.Mutex
 	topics   map[object.Key]*topic
 	changed  []*topic              // whose latest copy the writer has not seen

@@ -60,8 +60,6 @@ type streamWriter struct {
 	debt    time.Duration // work that the throttle has yet to be told of
 	load    loadMeter
 	scratch [writeBytes + 2*object.MaxKeyBytes]byte
-
-	prepaid prepaidKeys
 }
 
 // loadMeter measures the processors that the process uses.
