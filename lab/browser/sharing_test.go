@@ -11,7 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/knownbug"
 )
 
-// sharingPage answers its own requests for streams, and lists them.
+// sharingPage answers its own requests for streams, and lists them. Keys that begin with "absent" are.
 const sharingPage = `<link rel="icon" href="data:,"><script type="module">
 	import { Client } from "/fletch.js";
 	const streams = [];
@@ -22,7 +22,7 @@ const sharingPage = `<link rel="icon" href="data:,"><script type="module">
 		streams.push({ keys, signal });
 		return new Response(new ReadableStream({ start(body) {
 			const send = (block) => body.enqueue(new TextEncoder().encode(block + "\n\n"));
-			send(keys.map((key) => "event: object\ndata: " + JSON.stringify({ key, version: 1 })).join("\n\n"));
+			send(keys.map((key) => "event: object\ndata: " + JSON.stringify({ key, version: key.startsWith("absent") ? 0 : 1 })).join("\n\n"));
 			const timer = setInterval(() => send(": " + (Date.now() - began)), 200);
 			signal.addEventListener("abort", () => (clearInterval(timer), body.close()));
 		} }));
@@ -71,6 +71,47 @@ func TestWatchesThatBeginTogetherAskForFewStreams(t *testing.T) {
 		return streams.length`
 	if asked := countInPage(t, script); asked > 6 {
 		t.Errorf("16 watches ask for %d streams", asked)
+	}
+}
+
+// mixedStreams counts the streams that have the keys of the watch "absent" and those of another.
+const mixedStreams = `streams.filter(({ keys }) => keys.includes("absent-0") && keys.some((key) => !key.startsWith("absent"))).length`
+
+func TestALargeWatchHasATrialThoughAnotherWaitsBehindIt(t *testing.T) {
+	findBrowser(t)
+	// The large watch gets its turn only once another has listed the locks, and so has joined the line.
+	const script = `await watching("a", 1), await watching("b", 1);
+		const { locks } = navigator;
+		locks.request = async (name, ...rest) => {
+			if (name.endsWith(" choosing")) await new Promise((listed) => {
+				delete locks.request;
+				locks.query = () => (delete locks.query, locks.query().finally(() => setTimeout(listed)));
+				watching("c", 1);
+			});
+			return LockManager.prototype.request.call(locks, name, ...rest);
+		};
+		await watching("absent", 60);
+		return ` + mixedStreams
+	if mixed := countInPage(t, script); mixed > 0 {
+		t.Errorf("60 absent keys were in %d streams of others", mixed)
+	}
+}
+
+func TestALargeWatchHasATrialThoughAnotherHasOne(t *testing.T) {
+	findBrowser(t)
+	if knownbug.MayFail(t, 1763, `in \d+ streams of others`) {
+		return
+	}
+	const script = `await watching("a", 1), await watching("b", 1);
+		const serve = fetch;
+		await new Promise((asked) => {
+			window.fetch = () => new Promise(() => (window.fetch = serve, asked()));
+			watching("slow", 1);
+		});
+		await watching("absent", 60);
+		return ` + mixedStreams
+	if mixed := countInPage(t, script); mixed > 0 {
+		t.Errorf("60 absent keys were in %d streams of others", mixed)
 	}
 }
 

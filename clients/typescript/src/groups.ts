@@ -5,7 +5,7 @@
  * So a watch with new keys first has a trial, on a stream of its own, which lasts only until their first states have come. If the proxy
  * refuses that, the refusal is the watch's own. Watches with absent keys then share only with each other.
  *
- * A trial takes a connection, so there is only one at a time. A watch that begins meanwhile, or that others wait behind, joins without one, and
+ * A trial takes a connection, so there is only one at a time. A watch that begins meanwhile, or a small one that others wait behind, joins without one, and
  * leaves its group if that is refused, or if it turns out to have absent keys.
  */
 import { watchPath } from "./changes.js";
@@ -20,6 +20,8 @@ const unshared = 2;
 /** What one stream may have. The path must pass balancers. */
 const mostKeys = 512;
 const longestPath = 7_500;
+/** So many absent keys leave a user enough of the usual rate for their group's next stream. */
+const fewKeys = 12;
 
 /** What a watch knows of its keys. */
 export interface Watcher {
@@ -53,7 +55,8 @@ async function* share(prefix: string, open: Open, watcher: Watcher, signal: Abor
       const member = await inTurn(`${prefix} choosing`, frozenMs, async () => {
         signal.throwIfAborted();
         const { group, needsTrial } = await chooseGroup(prefix, watcher, shunned);
-        if (needsTrial && !tried && isLastTurn() && (await holdIfFree(`${prefix} trial`, turn.signal))) return undefined;
+        const worthTrial = isLastTurn() || watcher.keys.length > fewKeys;
+        if (needsTrial && !tried && worthTrial && (await holdIfFree(`${prefix} trial`, turn.signal))) return undefined;
         shunned.add(group);
         return new Member(group, open, watcher.keys, signal).join();
       });
