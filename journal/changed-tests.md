@@ -562,3 +562,6 @@ A tester who had not made the change read each of these.
 | `TestAPauseBeforeAStepMakesATableNoFresher` | Its page says when it was asked for | as strict: the pause and the limit stay. It does not show that the client sets that time, which a real follower did |
 | `TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges` | It is no longer expected to fail, and also checks the position | stricter |
 | `TestAUserHasOnlyHerShareOfConnections` | Each connection beyond her share must announce its end and be closed, and none within it may announce one. Before, only her oldest had to be closed | stricter on her limit, under the new rule of bug 1200. It still fails for its breakage, and if a surplus connection stays open |
+| `TestARevertedBlockGoesOnWatchingItsPrices` | Tests in `allot_test.star` replace this expected failure | stricter: six mistakes for one, and three regions' charges after 5 s for one copy after a minute. Its own story passes too |
+| `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | This expected failure is gone. Tests in `api` demand that a user pays once for a key's lingering | not as strict: a new watch still ends that stream, as the manual allows. The harm, her spent rate, is tested without a browser. They missed [bug 1761](bug-1761-a-proxy-forgets-what-a-user-has-paid.md), which now has a test |
+| `TestAHeaderInAnotherCaseOrPlaceIsNoRow` | Both tables must stop the import with the error about a header, and there are four more | stricter |

@@ -35,6 +35,7 @@ func block(n int) string { return shop.BlockKey(0, n, home) }
 // whatever order it likes.
 type world struct {
 	t       testing.TB
+	modules map[string]*procedure.Module
 	objects map[string][]byte
 	pending []*object.FollowUp
 	blocks  []string
@@ -46,7 +47,7 @@ type world struct {
 }
 
 func newWorld(t testing.TB, blocks, seats int) *world {
-	w := &world{t: t, writes: map[object.Key]object.Version{}, sold: map[string][]shop.Line{}, objects: map[string][]byte{counter: shop.NewCounter(0), prices: shop.NewPrices(0)}}
+	w := &world{t: t, modules: maps.Clone(modules), writes: map[object.Key]object.Version{}, sold: map[string][]shop.Line{}, objects: map[string][]byte{counter: shop.NewCounter(0), prices: shop.NewPrices(0)}}
 	for n := range blocks {
 		w.blocks = append(w.blocks, block(n))
 		w.objects[block(n)] = shop.NewBlock(0, n, seats)
@@ -105,7 +106,7 @@ func (w *world) values(op *object.Operation) []object.Value {
 
 func (w *world) run(ctx object.Context, op *object.Operation) object.Outcome {
 	w.t.Helper()
-	effects := modules[op.Call.Module].RunIn(ctx, op, w.values(op))
+	effects := w.modules[op.Call.Module].RunIn(ctx, op, w.values(op))
 	if effects.Outcome.Error {
 		w.t.Fatalf("%s on %v: %s", op.Call.Function, op.Keys, effects.Outcome.Detail)
 	}
