@@ -276,3 +276,35 @@ def test_a_watcher_ends_when_its_block_and_allotments_are_deleted(t):
         t.delete(key)
     t.advance(seconds = 5)
     t.equal(t.pending(), [])
+
+def open_again(t, **terms):
+    t.call("allot.open_block", write = [BLOCK], read = [COUNTER, PRICES], args = terms)
+    t.advance()
+
+def test_a_shorter_report_after_holds_at_once(t):
+    open_again(t, report_after = 3600)
+    buy(t, "sydney", 1)
+    open_again(t, report_after = 1)
+    t.advance(seconds = 1)
+    t.equal(t.get(COUNTER)["sold"], 1)
+    buy(t, "sydney", 1)
+    t.advance(seconds = 1)
+    t.equal(t.get(COUNTER)["sold"], 2)
+
+def test_a_closed_block_that_is_put_afresh_lends_again(t):
+    t.call("allot.close_block", write = [BLOCK])
+    t.advance()
+    t.put(BLOCK, {name: t.get(BLOCK)[name] for name in ["tier", "seats", "free", "held", "sold", "map"]})
+    open_again(t)
+    t.equal([t.get(allotment(region))["open"] for region in REGIONS], [True] * 3)
+
+def test_new_terms_reach_an_open_region_that_the_book_no_longer_names(t):
+    t.put(PRICES, {"revision": 0, "tiers": [9500]})
+    t.call("allot.open_event", write = [PRICES], args = {"regions": ["osaka"]})
+    open_again(t, most = 5)
+    t.equal([t.get(allotment(region))["free"] for region in REGIONS], [5] * 3)
+
+def test_a_block_lends_to_no_more_regions_than_it_can_call_back(t):
+    t.put(PRICES, {"revision": 0, "tiers": [9500]})
+    t.call("allot.open_event", write = [PRICES], args = {"regions": ["r%d" % n for n in range(58)]})
+    t.rejects("at most 60 regions", "allot.open_block", write = [BLOCK], read = [COUNTER, PRICES])

@@ -15,6 +15,15 @@ import (
 // maxRules bounds the work of checking one request against a module's rules.
 const maxRules = 256
 
+// CheckRules refuses a new module whose last allow_read has taken it past maxRules.
+// This is no part of Compile, since such a module may be stored, and must go on running.
+func (m *Module) CheckRules() error {
+	if count := len(m.rules.Calls) + len(m.rules.Reads) + len(m.priorities) + len(m.signatures); count > maxRules {
+		return fmt.Errorf("%s.star: a module has at most %d rules, and this one has %d; each pattern of allow_read is one", m.name, maxRules, count)
+	}
+	return nil
+}
+
 // rulebook collects the rules that a module's top level declares. Once it is closed, no more
 // can be added, so no call can change what later calls may do.
 type rulebook struct {

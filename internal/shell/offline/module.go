@@ -62,7 +62,7 @@ func compile(name, source, path string) (*Module, error) {
 	}
 	// What it lacks itself is reported once, and not by each test that deploys it.
 	module := &Module{Module: compiled, Name: name, path: path, bundled: procedure.IsBundle(source)}
-	return module, New(0).Deploy(module)
+	return module, cmp.Or(compiled.CheckRules(), New(0).Deploy(module))
 }
 
 // locate gives the frames of a trace the paths of their files.
