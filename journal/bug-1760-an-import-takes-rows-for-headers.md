@@ -4,7 +4,7 @@ State: fixed
 
 Found by: a test of the fix of [bug 1565](bug-1565-headers-are-still-taken-for-rows.md) from outside
 
-**How it showed.** With `--key 'user/{email}'`, the row `bo@example.com,email` below `email,contact_by` stopped the import, even with `--skip-bad`. So did `A1,seat` below `seat,kind`. 4fe11fcb takes both files.
+**How it showed.** With `--key 'user/{email}'`, the row `bo:40example.com,email` below `email,contact_by` stopped the import, even with `--skip-bad`. So did `A1,seat` below `seat,kind`. 4fe11fcb takes both files.
 
 **Cause.** That fix took every row for a header that had the name of the key's column in any cell.
 

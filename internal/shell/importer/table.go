@@ -239,7 +239,8 @@ func isDatum(cell string) bool {
 	return digits >= max(letters, 1) || mailAddress.MatchString(cell)
 }
 
-var mailAddress = regexp.MustCompile(`^\S+@\S+\.\S+$`)
+// mailAddress has :40 for @, as a key must.
+var mailAddress = regexp.MustCompile(`^\S+:40\S+\.\S+$`)
 
 var totals = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum):?$`)
 
