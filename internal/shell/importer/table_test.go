@@ -22,7 +22,7 @@ func TestARowWithAPlainKeyMayNameColumns(t *testing.T) {
 	for table, stops := range map[string]bool{
 		"id,proof\n7,id\n":                            false,
 		"id,proof\nA1,card\nA2,id\n":                  false,
-		"id,login\nbo:40example.com,id\n":               false,
+		"id,login\nbo:40example.com,id\n":             false,
 		"id,phone,first,second\nSKU-123,5,Phone,ID\n": false,
 		"id,2027\n1,5\n2027,id\n6,2\n":                true,
 		"id,q1\n1,5\nQ1,ID\n6,2\n":                    true,
