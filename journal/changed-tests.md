@@ -565,3 +565,4 @@ A tester who had not made the change read each of these.
 | `TestARevertedBlockGoesOnWatchingItsPrices` | Tests in `allot_test.star` replace this expected failure | stricter: six mistakes for one, and three regions' charges after 5 s for one copy after a minute. Its own story passes too |
 | `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | This expected failure is gone. Tests in `api` demand that a user pays once for a key's lingering | not as strict: a new watch still ends that stream, as the manual allows. The harm, her spent rate, is tested without a browser. They missed [bug 1761](bug-1761-a-proxy-forgets-what-a-user-has-paid.md), which now has a test |
 | `TestAHeaderInAnotherCaseOrPlaceIsNoRow` | Both tables must stop the import with the error about a header, and there are four more | stricter |
+| `TestAPageWhoseJoinHasFailedSellsOnceItIsLiveAgain` | It waits for the admission before it changes the door ([bug 1920](bug-1920-a-test-raced-the-door.md)) | stricter: only that change can make the page live again |

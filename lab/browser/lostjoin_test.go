@@ -19,7 +19,7 @@ func TestAPageWhoseJoinHasFailedSellsOnceItIsLiveAgain(t *testing.T) {
 	s := startStorefront(t)
 	s.change("show/aurora/door", "gap_ms", 1)
 	b := s.signIn("ann", "tokyo", 0, failsJoins)
-	b.awaitReady(seat("A1"))
+	b.awaitCount(seat("A1")+".free[aria-disabled=false]", 1) // she is admitted, so nothing else writes the door
 	b.await(`(failJoin(), true)`)
 	b.isTold("Please reload")
 	s.change("show/aurora/door", "gap_ms", 2)
