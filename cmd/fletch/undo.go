@@ -106,7 +106,8 @@ func newRevert() *cobra.Command {
 		Use: "revert", GroupID: groupOperate, Short: "Undo the changes of some time, module or operation",
 		Long: `Undo the changes that meet all the conditions given, as far as a feed has kept them. Each key gets
 back its value from before the first of them, by a new write. A key that anything else has changed
-since then is reported and left alone. Keys are reverted one by one, and not as one operation.
+since then is reported and left alone. Keys that were changed together are reverted in one operation,
+or else are all left, as they are if there are over 16.
 It is safe to run again, if its times are absolute.`,
 		Example: `  fletch revert --prefix event/ --written-by prices@2 --since 2h --dry-run
   fletch revert --key event/7/prices --since 2027-01-31T12:00:00Z --until 2027-01-31T12:05:00Z`,
@@ -121,6 +122,7 @@ It is safe to run again, if its times are absolute.`,
 	flags.StringVar(&r.Operation, "operation", "", "only the changes of the operation with this `ID`")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "change nothing, and say what would be")
 	flags.BoolVar(&r.AcceptGaps, "accept-gaps", false, "undo what the feed has, although it may lack some of those changes")
+	flags.BoolVar(&r.Split, "split", false, "revert each key by itself, even if that undoes only a part of an operation")
 	cmd.MarkFlagsMutuallyExclusive("prefix", "key")
 	cmd.MarkFlagsOneRequired("since", "written-by", "operation")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, _ []string) error {
@@ -191,8 +193,12 @@ func printRevert(out *printer, keys []*undo.Key, dryRun bool) error {
 		return err
 	}
 	out.note("%d of %d keys are reverted.", counts[undo.Reverted], len(keys))
-	if left := counts[undo.ChangedSince] + counts[undo.Erased]; left > 0 {
-		return hinted(fmt.Errorf("%d keys are left as they are", left), "`fletch history KEY` shows what has happened to one")
+	hint := "`fletch history KEY` shows what has happened to one"
+	if counts[undo.Tied] > 0 {
+		hint += ". Those that are tied were changed together with others, and --split reverts them without those"
+	}
+	if left := counts[undo.ChangedSince] + counts[undo.Erased] + counts[undo.Tied]; left > 0 {
+		return hinted(fmt.Errorf("%d keys are left as they are", left), hint)
 	}
 	return err
 }

@@ -77,9 +77,10 @@ func TestBadCodeIsRevertedAndLaterChangesStay(t *testing.T) {
 		{"revert --prefix p/ --written-by tally@2 --since 1h", 1, "does not reach back", "0;21;0;null;0;"},
 		{"revert --prefix p/ --since 1s --until 2s", 1, "must be after", "0;21;0;null;0;"},
 		{"revert --key= --operation " + later, 1, "--key is empty", "0;21;0;null;0;"},
-		{revert + " --dry-run", 0, "3 of 5 keys would be", "0;21;0;null;0;"},
-		{revert, 1, "2 keys are left", "11;21;0;40;null;"},
-		{revert, 1, "0 of 5 keys are", "11;21;0;40;null;"},
+		{revert, 1, "5 keys are left", "0;21;0;null;0;"}, // one call has changed them all
+		{revert + " --split --dry-run", 0, "3 of 5 keys would be", "0;21;0;null;0;"},
+		{revert + " --split", 1, "2 keys are left", "11;21;0;40;null;"},
+		{revert + " --split", 1, "0 of 5 keys are", "11;21;0;40;null;"},
 		{"revert --key p/b --operation " + later, 0, "1 of 1", "11;0;0;40;null;"},
 		{"revert --prefix p/ --since 1h", 1, "add --until", "11;0;0;40;null;"},
 		{"revert --prefix p/ --written-by tally", 1, "add --since", "11;0;0;40;null;"},

@@ -1,6 +1,7 @@
 // Package undo is the work of `fletch history`, `fletch revert` and `fletch erase`, which read change feeds while the cluster serves.
 //
-// It promises that a revert never overwrites a change that it was not asked to undo.
+// It promises that a revert never overwrites a change that it was not asked to undo, and that it
+// undoes all of what an operation has done to its keys or nothing, unless it is told to split them.
 package undo
 
 import (

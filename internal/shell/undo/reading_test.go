@@ -18,6 +18,10 @@ var earlyLoss = client.FeedGap{Shelf: 1, Reason: "recovered"}
 
 // twoFeeds is a cluster whose feeds each have one page. The young one has the longer limit.
 func twoFeeds(t *testing.T, young, old client.FeedPage) *client.Client {
+	return serve(t, feedRoutes(young, old))
+}
+
+func feedRoutes(young, old client.FeedPage) *http.ServeMux {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /v1/feeds", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, `{"feeds":[{"name":"old","keep_seconds":10},{"name":"young","keep_seconds":20}]}`)
@@ -38,6 +42,10 @@ func twoFeeds(t *testing.T, young, old client.FeedPage) *client.Client {
 		time.Sleep(time.Duration(read.WaitMs) * time.Millisecond)
 		_ = json.NewEncoder(w).Encode(page)
 	})
+	return routes
+}
+
+func serve(t *testing.T, routes http.Handler) *client.Client {
 	proxy := httptest.NewServer(routes)
 	t.Cleanup(proxy.Close)
 	c, err := client.New(client.Config{URLs: []string{proxy.URL}})

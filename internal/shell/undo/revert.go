@@ -16,11 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 )
 
-// keysAtOnce hides the round trips to far holders.
-const keysAtOnce = 128
+// groupsAtOnce hides the round trips to far holders.
+const groupsAtOnce = 128
 
 // clockSlack is how far the cluster's clock may be ahead of this machine's.
 const clockSlack = time.Minute
@@ -38,6 +39,8 @@ type Revert struct {
 	DryRun        bool
 	// AcceptGaps goes on although the feed may lack some of the changes.
 	AcceptGaps bool
+	// Split reverts each key by itself, and so may undo a part of an operation.
+	Split bool
 }
 
 // Verdict is what becomes of a key, or would.
@@ -49,6 +52,8 @@ const (
 	AsBefore     Verdict = "as before"     // it has its old value already
 	ChangedSince Verdict = "changed since" // another change has come after the first that was to be undone
 	Erased       Verdict = "erased"        // its old value is gone
+	// Tied says that it was changed together with a key that is left, or with more than one operation can revert.
+	Tied Verdict = "tied"
 )
 
 // Key is one key's share of a revert.
@@ -66,6 +71,8 @@ type Key struct {
 	deleted bool   // by the last of them
 	other   uint64 // the version of the last change that is to stay
 	links   []link
+	// operations have made the changes to undo.
+	operations []string
 }
 
 // link is a change to undo: its version, and what a client would have seen before and after it.
@@ -100,6 +107,9 @@ func (k *Key) note(c *client.FeedChange, undone bool) {
 		return
 	}
 	k.Changes++
+	if c.Operation != "" {
+		k.operations = append(k.operations, c.Operation)
+	}
 	k.links = append(k.links, link{c.Version, c.Previous, c.Version})
 	if c.Deleted {
 		k.links[len(k.links)-1].after = 0
@@ -120,12 +130,19 @@ func (r *Revert) Run(ctx context.Context) ([]*Key, error) {
 		return nil, err
 	}
 	keys := slices.SortedFunc(maps.Values(byName), func(a, b *Key) int { return strings.Compare(a.Key, b.Key) })
+	groups := slices.Chunk(keys, 1)
+	if !r.Split {
+		groups = slices.Values(tied(keys))
+	}
 	all, failed := errgroup.WithContext(ctx)
-	all.SetLimit(keysAtOnce)
-	for i := 0; i < len(keys) && failed.Err() == nil; i++ {
-		all.Go(func() (err error) {
-			if keys[i].Verdict, err = r.revert(ctx, keys[i]); err != nil {
-				return fmt.Errorf("%s: %w", keys[i].Key, err)
+	all.SetLimit(groupsAtOnce)
+	for group := range groups {
+		if failed.Err() != nil {
+			break
+		}
+		all.Go(func() error {
+			if err := r.revert(ctx, group); err != nil {
+				return fmt.Errorf("%s: %w", group[0].Key, err)
 			}
 			return nil
 		})
@@ -196,31 +213,83 @@ func (r *Revert) checkConditions(ctx context.Context) error {
 	return nil
 }
 
-func (r *Revert) revert(ctx context.Context, k *Key) (Verdict, error) {
+// revert gives all of a group's keys their old values in one operation, or none of them.
+func (r *Revert) revert(ctx context.Context, group []*Key) error {
+	verdicts, versions, err := r.judge(ctx, group)
+	if err != nil {
+		return err
+	}
+	if !r.DryRun && slices.Contains(verdicts, Reverted) {
+		txn := client.Txn{If: versions, Put: map[string]any{}}
+		for i, k := range group {
+			switch {
+			case verdicts[i] != Reverted:
+			case k.Value == nil:
+				txn.Delete = append(txn.Delete, k.Key)
+			default:
+				txn.Put[k.Key] = k.Value
+			}
+		}
+		if _, err := r.Cluster.Txn(ctx, txn); client.OutcomeOf(err) == client.Rejected {
+			if verdicts, _, err = r.judge(ctx, group); err != nil { // to name the key that has changed
+				return err
+			}
+			replace(verdicts, Reverted, ChangedSince)
+		} else if err != nil {
+			return err
+		}
+	}
+	for i, k := range group {
+		k.Verdict = verdicts[i]
+	}
+	return nil
+}
+
+// judge says what is to become of each of a group's keys, while they have those versions.
+func (r *Revert) judge(ctx context.Context, group []*Key) ([]Verdict, map[string]uint64, error) {
+	objects, versions := make([]client.Object, len(group)), map[string]uint64{}
+	var reads errgroup.Group
+	reads.SetLimit(object.MaxKeys)
+	for i, k := range group {
+		reads.Go(func() (err error) {
+			objects[i], err = r.Cluster.Get(ctx, k.Key)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, nil, err
+	}
+	verdicts := make([]Verdict, len(group))
+	for i, k := range group {
+		verdicts[i], versions[k.Key] = k.verdictAt(objects[i]), objects[i].Version
+	}
+	if len(group) > object.MaxKeys || slices.Contains(verdicts, ChangedSince) || slices.Contains(verdicts, Erased) {
+		replace(verdicts, Reverted, Tied)
+	}
+	return verdicts, versions, nil
+}
+
+func replace(verdicts []Verdict, old, with Verdict) {
+	for i := range verdicts {
+		if verdicts[i] == old {
+			verdicts[i] = with
+		}
+	}
+}
+
+// verdictAt is what would become of the key by itself.
+func (k *Key) verdictAt(now client.Object) Verdict {
 	expected := k.Last
 	if k.deleted {
 		expected = 0
 	}
-	switch now, err := r.Cluster.Get(ctx, k.Key); {
-	case err != nil:
-		return "", err
+	switch {
 	case k.erased:
-		return Erased, nil
+		return Erased
 	case bytes.Equal(operations.CanonicalJSON(now.Value), operations.CanonicalJSON(k.Value)):
-		return AsBefore, nil
+		return AsBefore
 	case k.interrupted() || now.Version != expected:
-		return ChangedSince, nil
-	case r.DryRun:
-		return Reverted, nil
+		return ChangedSince
 	}
-	txn := client.Txn{If: map[string]uint64{k.Key: expected}, Put: map[string]any{k.Key: k.Value}}
-	if k.Value == nil {
-		txn.Put, txn.Delete = nil, []string{k.Key}
-	}
-	if _, err := r.Cluster.Txn(ctx, txn); client.OutcomeOf(err) == client.Rejected {
-		return ChangedSince, nil
-	} else if err != nil {
-		return "", err
-	}
-	return Reverted, nil
+	return Reverted
 }
