@@ -147,7 +147,7 @@ func (c *Client) DropFollowUps(ctx context.Context, state FollowUpState, target 
 		query.Set("for", target)
 	}
 	var dropped DroppedFollowUps
-	err := c.do(ctx, &request{method: http.MethodDelete, path: "/v1/follow-ups?" + query.Encode(), serial: true, once: true}, &dropped)
+	err := c.do(ctx, &request{method: http.MethodDelete, path: "/v1/follow-ups?" + query.Encode(), commandID: NewID(), serial: true, once: true}, &dropped)
 	return dropped, err
 }
 

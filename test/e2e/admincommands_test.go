@@ -222,3 +222,24 @@ func TestARepeatedRollbackToTheOldestVersionGetsItsFirstAnswer(t *testing.T) {
 		t.Errorf("at the end there is %+v, %v", module, err)
 	}
 }
+
+func TestARepeatedBulkDropTakesNoNewerFollowUp(t *testing.T) {
+	t.Parallel()
+	c := startSmall(t, 3, 1)
+	osaka, id := c.at("osaka-1"), client.NewID()
+	_, err := osaka.Deploy(within(t), "jobs", "def plan(objects, args, ctx):\n    ctx.later(3600, 'jobs.plan', write=['job'])\n")
+	check(t, err)
+	planAndDrop := func(proxy, id string, status int, says string) {
+		t.Helper()
+		_, err := osaka.Call(within(t), "jobs.plan", client.Call{Write: []string{"job"}})
+		check(t, err)
+		got := send(t, c.Token, "DELETE", c.Process(proxy).URL+"/v1/follow-ups?state=pending", "", "Idempotency-Key", id)
+		if got.status != status || !strings.Contains(got.body, says) {
+			t.Errorf("%s answers %d: %s", proxy, got.status, got.body)
+		}
+	}
+	planAndDrop("osaka-1", id, http.StatusOK, `"dropped":1`)
+	planAndDrop("osaka-1", id, http.StatusGone, "another attempt")
+	planAndDrop("tokyo-1", id, http.StatusGone, "another attempt")
+	planAndDrop("tokyo-1", client.NewID(), http.StatusOK, `"dropped":3`)
+}

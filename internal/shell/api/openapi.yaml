@@ -22,7 +22,7 @@ info:
 
     An admin's command, which is any request that changes procedures, tokens, issuers, endpoints, membership or the like, takes an
     `Idempotency-Key` too. The same request with the same ID is carried out once, at whichever proxy and however late it arrives.
-    It may get 400 if its ID is older than the last 256 commands. A repeated request for a token gets 410, since a secret is told once.
+    It may get 400 if its ID is older than the last 256 commands. A repeated request for a token gets 410, since a secret is told once, and so does a repeated drop in bulk.
     Only `/v1/atlas/recover` and `confirm-disk`, which do not go through the atlas's leader, take no ID.
 
     Only the put or delete of one object takes `If-Match` or `If-None-Match`. Any other write that has one gets 400, as does any with `Content-Range`, and a read with `If-Match`.
@@ -627,7 +627,7 @@ paths:
       summary: Remove all follow-ups of one state for good (scope admin)
       description: |
         Every shelf goes once through its own, until the time is up. That may miss one whose carrier is moving, and take some that are made meanwhile.
-        The request has no ID, so a repeat takes those that have been made since. It needs cluster version 2.
+        A repeat with the same `Idempotency-Key` gets 410, and drops nothing. With one, it needs a quorum of the atlas. It needs cluster version 2.
       parameters:
         - {name: state, in: query, required: true, schema: {type: string, enum: [pending, late, failed]}}
         - {name: for, in: query, description: Only those for this procedure or endpoint., schema: {type: string}}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/singleflight"
 
@@ -34,6 +35,7 @@ type Handlers struct {
 
 	Surveyor    Surveyor
 	statusCalls singleflight.Group
+	underWay    sync.Map // the IDs of the requests that are in once
 }
 
 // Config is what handlers start from. Only SecondCluster, which is transport.Links.SecondCluster, may be nil.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/node"
@@ -122,7 +123,12 @@ func (s *Handlers) DropFollowUps(x *Request) *problem.Problem {
 	}
 	choice := node.FollowUpChoice{State: node.FollowUpState(state), For: x.Query("for")}
 	x.Act = Act{"drop " + x.Query("state") + " follow-ups", cmp.Or(choice.For, "all")}
-	dropped := s.backend.DropFollowUps(choice, x.Timeout)
+	return s.once(x, func(timeout time.Duration) *problem.Problem {
+		return answerDropped(x, s.backend.DropFollowUps(choice, timeout))
+	})
+}
+
+func answerDropped(x *Request, dropped node.Dropped) *problem.Problem {
 	if p := problem.FromCore(dropped.Status, ""); p != nil {
 		return p
 	}
