@@ -105,10 +105,9 @@ In those 10 s, 1,306 and 245 were answered a second without the ceding, and 144 
 
 **What is left.** The aim is 70% of the capacity, quick refusals, and normal waits 5 s after the surge. It is met only with JWTs, on the calm machine.
 - A service's operation costs only about three refusals. A crowd of those soon comes faster than it can be refused, and its copies outlast it.
-  `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` shows that limit on a doorway with the measured costs, and is expected to fail.
-  A refusal there costs 10.3% of an operation. So a door that refuses all the rest in time has at most 54% left for work, or 58% if the last second's refusals are left untold, as the test allows.
-  The test demands 70%, and its costs are constants: 120 µs for a refusal, and 1,170 µs for an operation. So no change of the product can pass it by refusing in time.
-  A refusal would have to cost about 82 µs, and the constants would have to be measured again. The test records the aim, and will not notice a fix.
+  `TestInASurgeADoorWorksAndRefusesTheRestQuickly` shows that on a doorway with the measured costs, and is expected to fail. It answers 52% of its capacity at twice that, and 41% at three times. At five times it answers 52%, with 8,351 refusals overdue.
+  A refusal there costs 10.3% of an operation. So at five times, a door that refuses all the rest in time has at most 54% left for work, or 58% if the last second's refusals are left untold, as the test allows.
+  The test demands 54% there, and 70% in the other two cases. A door with polls of 200 ms, and up to 512 starts and 3,000 refusals in each, passes all three. On real proxies, longer polls have lost, as told above.
 - The refused return at half of the capacity, and from a window at all of it. With the usual load, that can be an overload again, as with the hot block.
 - Not run: TLS, `record-sale`, and large fleets.
 

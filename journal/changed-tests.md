@@ -566,3 +566,12 @@ A tester who had not made the change read each of these.
 | `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | This expected failure is gone. Tests in `api` demand that a user pays once for a key's lingering | not as strict: a new watch still ends that stream, as the manual allows. The harm, her spent rate, is tested without a browser. They missed [bug 1761](bug-1761-a-proxy-forgets-what-a-user-has-paid.md), which now has a test |
 | `TestAHeaderInAnotherCaseOrPlaceIsNoRow` | Both tables must stop the import with the error about a header, and there are four more | stricter |
 | `TestAPageWhoseJoinHasFailedSellsOnceItIsLiveAgain` | It waits for the admission before it changes the door ([bug 1920](bug-1920-a-test-raced-the-door.md)) | stricter: only that change can make the page live again |
+
+## Made strict again
+Nobody but their author has judged these yet.
+
+| Test | Change |
+|---|---|
+| `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` | It demanded 70% where its own costs allow 58% at most. `TestInASurgeADoorWorksAndRefusesTheRestQuickly` has the same doorway, costs and limit on refusals. It demands 54% at five times, and 70% at two and three times. All three are expected to fail, and [a changed door passes them](bug-1012-overload-outlasts-its-cause.md) |
+| `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | It is back beside its successors, as the expected failure of [bug 1902](bug-1902-a-new-watch-ends-a-stream-of-absent-keys.md) |
+| `TestBadCodeIsRevertedAndLaterChangesStay` | Three steps demanded [bug 1900](bug-1900-a-revert-splits-an-operation.md), and now say `--split`. A new one demands that the default changes nothing |

@@ -65,6 +65,18 @@ func TestSixLargeWatchesLeaveAConnection(t *testing.T) {
 	}
 }
 
+func TestANewWatchEndsNoStreamOfOtherAbsentKeys(t *testing.T) {
+	findBrowser(t)
+	if knownbug.MayFail(t, 1902, `has ended \d+ times`) {
+		return
+	}
+	const script = `for (const [name, count] of [["a", 1], ["b", 1], ["absent", 14], ["absent-cart", 1]]) await watching(name, count), await sleep(500);
+		return streams.filter(({ keys, signal }) => keys.includes("absent-0") && signal.aborted).length`
+	if ended := countInPage(t, script); ended > 0 {
+		t.Errorf("the stream of 14 absent keys has ended %d times, at the cost of up to 70 requests", ended)
+	}
+}
+
 func TestWatchesThatBeginTogetherAskForFewStreams(t *testing.T) {
 	findBrowser(t)
 	const script = `await Promise.all(Array.from({ length: 16 }, (_, block) => watching(block, 1)));

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -72,19 +73,30 @@ func TestACrowdThatMustBeRefusedLeavesMostOfTheTimeForWork(t *testing.T) {
 	}
 }
 
-func TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly(t *testing.T) {
-	if knownbug.Fails(t, 1012, `refusals are overdue`) {
-		return
-	}
-	v := &visitors{t: t, now: time.Hour}
-	useful, overdue := v.surge(Unverified, 5), 0
-	for _, w := range v.doorway.untold {
-		if v.now-w.Since > time.Second {
-			overdue++
-		}
-	}
-	if useful < 0.7 || overdue > 0 {
-		t.Errorf("it answers %.0f%% of its capacity, and %d refusals are overdue", 100*useful, overdue)
+// The aim is 70% of the capacity. At five times that, refusing the rest takes so long that no door has over 58% left.
+func TestInASurgeADoorWorksAndRefusesTheRestQuickly(t *testing.T) {
+	for _, c := range []struct {
+		times, least float64
+		symptom      string
+	}{{2, 0.7, `it answers \d+%`}, {3, 0.7, `it answers \d+%`}, {5, 0.54, `refusals are overdue`}} {
+		t.Run(fmt.Sprint(c.times, " times its capacity"), func(t *testing.T) {
+			if knownbug.Fails(t, 1012, c.symptom) {
+				return
+			}
+			v := &visitors{t: t, now: time.Hour}
+			useful, overdue := v.surge(Unverified, c.times), 0
+			for _, w := range v.doorway.untold {
+				if v.now-w.Since > time.Second {
+					overdue++
+				}
+			}
+			if useful < c.least {
+				t.Errorf("it answers %.0f%% of its capacity", 100*useful)
+			}
+			if overdue > 0 {
+				t.Errorf("%d refusals are overdue", overdue)
+			}
+		})
 	}
 }
 
