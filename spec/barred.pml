@@ -7,6 +7,7 @@
  *
  * The removed voter runs on. Up to OLD disks go back to any earlier state. The model asks whether
  * all the others can then elect, by the unsure votes of them all, a candidate that lacks a committed entry.
+ * It also asks whether somebody can be elected when all run, whatever each has applied.
  */
 
 #ifndef N
@@ -28,6 +29,19 @@
 #endif
 #define BARS(applied) ((applied) >= BARRED_AT && (applied) < COUNTED_AT)
 #define EXCUSES(applied) ((applied) >= 3 && (applied) < 5)
+#ifdef BREAK_HEAR_BARRED /* its vote is awaited, and never counted */
+#define HEARS(applied) (!BARS(applied))
+#else
+#define HEARS(applied) (!EXCUSES(applied))
+#endif
+#ifdef BREAK_BARRED_LEADS /* not even all voters can elect it */
+#define STANDS(applied) (!BARS(applied))
+#else
+#define STANDS(applied) true
+#endif
+/* With all unsure, a candidate needs the others' votes, and that of the removed voter unless it excuses it. */
+#define WINS(applied) (EXCUSES(applied) || HEARS(applied) && length[REMOVED] <= best)
+#define REMOVED_WINS(applied) (STANDS(applied) && length[REMOVED] >= best)
 
 byte length[N], committed, rollbacks;
 bool unsure[N];
@@ -42,14 +56,16 @@ end:
 }
 
 active proctype Leaders() {
-	byte i, acks, best;
+	byte i, acks, all, best;
 	do
 	:: d_step { /* commits the next entry. A new leader may not have applied the one before. */
 		for (i : 0 .. N - 1) {
-			acks = acks + (length[i] > committed && !unsure[i] && (i != REMOVED || !BARS(committed) || !BARS(committed - 1)))
+			acks = acks + (length[i] > committed && !unsure[i] && (i != REMOVED || !BARS(committed) || !BARS(committed - 1)));
+			all = all + (length[i] > committed || i == REMOVED && (EXCUSES(committed) || EXCUSES(committed - 1)))
 		}
-		committed = committed + (acks > N / 2);
-		acks = 0
+		committed = committed + (acks > N / 2 || all == N);
+		acks = 0;
+		all = 0
 	}
 	:: d_step { /* only the longest log among the others gets all their votes */
 		for (i : 0 .. REMOVED - 1) {
@@ -59,6 +75,8 @@ active proctype Leaders() {
 		assert(!EXCUSES(best));
 #endif
 		assert(best >= committed || !EXCUSES(best) && !EXCUSES(best - 1));
+		assert(best >= committed || length[REMOVED] >= committed);
+		assert(WINS(best) && WINS(best - 1) || REMOVED_WINS(length[REMOVED]) && REMOVED_WINS(length[REMOVED] - 1));
 		best = 0
 	}
 	od

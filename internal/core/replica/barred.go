@@ -13,8 +13,10 @@ import (
 // regions none can, so "all voters" (unsure.go) would never answer again. Yet it cannot just be left out,
 // since it may be the one that remembers. So the group logs that it does without that voter, in two steps:
 //
-//  1. It is barred. No replica that has applied this counts its answers, and it does not lead.
+//  1. It is barred. For a replica that has applied this, its answers count only if all voters answer, like an unsure one's.
 //  2. It is excused. For a replica that has applied this, "all voters" are all the others.
+//
+// It leads only if all voters elect it. That must be possible, since it may have the longest log while the others still wait for its vote.
 //
 // Each step waits until a quorum has stored that the one before is committed, as every change of members does.
 // So whoever has step 2 in its log obeys step 1. A replica that excuses a voter thus has all that was
@@ -39,6 +41,11 @@ func (c *Config) bars(id object.ProxyID) bool { return slices.Contains(c.Barred,
 
 func (c *Config) excuses(id object.ProxyID) bool { return slices.Contains(c.Excused, id) }
 
+// countsInFull reports whether a voter's answer may be part of a mere majority.
+func (g *Group) countsInFull(id object.ProxyID, unsure Incarnation) bool {
+	return unsure == 0 && !g.config.bars(id)
+}
+
 // inheritStandings keeps those of an earlier configuration's voters that still vote.
 func (c *Config) inheritStandings(earlier *Config) {
 	gone := without(earlier.Barred, slices.Concat(c.halves()...))
@@ -58,7 +65,7 @@ func (c *Config) setStanding(id object.ProxyID, to standing) {
 // reviewStandings proposes one step for one voter, if any is due.
 func (g *Group) reviewStandings(removed func(object.ProxyID) bool) {
 	voters := g.config.Voters
-	remains := func(id object.ProxyID) bool { return !removed(id) && !g.config.bars(id) && g.healthy(id) }
+	remains := func(id object.ProxyID) bool { return !removed(id) && g.healthy(id) }
 	for _, id := range voters {
 		var next standing
 		switch unwanted := removed(id) && id != g.host.Self; {

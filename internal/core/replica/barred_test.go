@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
@@ -58,6 +60,14 @@ func TestAnExcusedVoterHelpsToElectNobody(t *testing.T) {
 	g.staysLeaderless()
 }
 
+func TestAnExcusedVoterCompletesNoElectionByAll(t *testing.T) {
+	g := five(t)
+	g.excuse(5)
+	g.crash(1)
+	g.restart(2, 3, 4)
+	g.staysLeaderless()
+}
+
 func TestAnExcusedVoterDoesNotLead(t *testing.T) {
 	g := five(t)
 	g.excuse(5)
@@ -94,4 +104,69 @@ func TestAnExcusedVoterIsReplacedLikeAnyOther(t *testing.T) {
 	}
 	g.crash(1, 2)
 	g.recovers(3, 4, 6)
+}
+
+// halfExcuse has 1 lead the group until it has taken only the first step to do without 5.
+func (g *group) halfExcuse() {
+	g.Helper()
+	g.node(1).Reconfigure(replica.Plan{Voters: g.order, Removed: func(n id) bool { return n == 5 }})
+	g.run(time.Second)
+	g.commit(1, "barred")
+	g.run(time.Second)
+}
+
+func TestAPowerCutEndsByItselfWhileAVoterIsOnlyBarred(t *testing.T) {
+	g := five(t)
+	g.halfExcuse()
+	g.restart(1, 2, 3, 4, 5)
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+func TestABarredVoterIsNoPartOfAMajority(t *testing.T) {
+	g := five(t)
+	g.halfExcuse()
+	if slices.Contains(g.node(1).Health().Healthy, 5) {
+		t.Error("it may be relied on")
+	}
+	g.crash(3, 4)
+	g.node(1).Propose([]byte("x"))
+	if g.within(5*time.Second, func() bool { return g.has(1, "x") }) {
+		t.Error("an entry is committed that only two of the others have")
+	}
+	g.staysLeaderless()
+}
+
+// onlyTheBarredCanLead leaves 5 with the longest log, and restarts all.
+func (g *group) onlyTheBarredCanLead() {
+	g.Helper()
+	cut := g.isolate(1, 5)
+	g.node(1).diskStalls = true
+	last := g.node(5).State().Last
+	g.node(1).Propose([]byte("x"))
+	g.await("the entry", func() bool { return g.node(5).State().Last != last })
+	g.restart(1, 2, 3, 4, 5)
+	cut.end()
+}
+
+func TestAPowerCutEndsByItselfThoughABarredVoterHasTheLongestLog(t *testing.T) {
+	g := five(t)
+	g.halfExcuse()
+	g.onlyTheBarredCanLead()
+	g.recovers(1, 2, 3, 4, 5)
+}
+
+func TestAConfirmedDiskMakesABarredLeaderNoPartOfAMajority(t *testing.T) {
+	g := five(t)
+	g.halfExcuse()
+	g.onlyTheBarredCanLead()
+	g.intercept(func(p packet) bool { return p.is(raftpb.MsgApp) && p.to <= 2 })
+	g.await("its election", func() bool { return g.node(5).Leader() == 5 })
+	for _, n := range []id{3, 4} {
+		g.node(n).ConfirmDisk()
+	}
+	g.run(100 * time.Millisecond)
+	g.node(5).ConfirmDisk()
+	if g.within(time.Second, func() bool { return g.has(5, "x") }) {
+		t.Error("an entry is committed that only two of the others have")
+	}
 }
