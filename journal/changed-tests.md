@@ -575,3 +575,4 @@ Nobody but their author has judged these yet.
 | `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` | It demanded 70% where its own costs allow 58% at most. `TestInASurgeADoorWorksAndRefusesTheRestQuickly` has the same doorway, costs and limit on refusals. It demands 54% at five times, and 70% at two and three times. All three are expected to fail, and [a changed door passes them](bug-1012-overload-outlasts-its-cause.md) |
 | `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | It is back beside its successors, as the expected failure of [bug 1902](bug-1902-a-new-watch-ends-a-stream-of-absent-keys.md) |
 | `TestBadCodeIsRevertedAndLaterChangesStay` | Three steps demanded [bug 1900](bug-1900-a-revert-splits-an-operation.md), and now say `--split`. A new one demands that the default changes nothing |
+| `TestRegionLossThenOneRestartCanBeRecovered` | Since [bug 1551](bug-1551-one-restart-without-a-fourth-voter.md) it runs at two versions. At version 3 the lost proxies are removed after the restart | as strict at version 2, but version 3 had lost the first order of events. That is back, and demands that nothing stops. The other cases now also demand that the atlas had stopped. Judged by the author of those two additions |
