@@ -1,24 +1,55 @@
 package changefeed
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestAStartFromTheOldestDoesNotPassOverARetiredShelfsAbsentVoters(t *testing.T) {
-	if knownbug.Fails(t, 1732, "without a gap") {
-		return
+	records := []atlas.FeedLength{{Feed: theStream.Feed, Records: 20}}
+	retired := func(id, successor object.ShelfID, voters ...object.ProxyID) atlas.Shelf {
+		return atlas.Shelf{ID: id, State: atlas.Retired, Successor: successor, Remains: &atlas.FeedRemains{Lengths: records, Voters: voters}}
 	}
-	left := &atlas.FeedRemains{Lengths: []atlas.FeedLength{{Feed: theStream.Feed, Records: 20}}, Voters: []object.ProxyID{4}}
-	page := pageOf(t, [3]uint64{}, func(r Reader) *Read {
-		r.Atlas.Proxies = append(r.Atlas.Proxies, atlas.Proxy{ID: 4, State: atlas.Absent})
-		r.Atlas.Shelves = append(r.Atlas.Shelves[:1], atlas.Shelf{ID: 2, State: atlas.Retired, Successor: 1, Remains: left})
-		return r.Seek(Filter{}, Oldest)
-	})
-	if p := page.Cursor.Shelves[1]; (p.Over || p.At.Next > 0) && len(page.Gaps) == 0 {
-		t.Errorf("it starts at %+v, without a gap", p)
+	for name, shelves := range map[string][]atlas.Shelf{
+		"its only voter":             {retired(2, 1, 4)},
+		"beside one that has left":   {retired(2, 1, 4, 5)},
+		"beside a former voter":      {retired(2, 1, 4, 1)},
+		"of a successor that is too": {retired(2, 3, 5), retired(3, 1, 4)},
+	} {
+		page := pageOf(t, [3]uint64{}, func(r Reader) *Read {
+			r.Atlas.Proxies = append(r.Atlas.Proxies, atlas.Proxy{ID: 4, State: atlas.Absent}, atlas.Proxy{ID: 5, State: atlas.Removed})
+			r.Atlas.Shelves = slices.Concat(r.Atlas.Shelves[:1], shelves)
+			return r.Seek(Filter{}, Oldest)
+		})
+		if p := page.Cursor.Shelves[1]; (p.Over || p.At.Next > 0) && len(page.Gaps) == 0 {
+			t.Errorf("%s: it starts at %+v, without a gap", name, p)
+		}
+	}
+}
+
+func TestAStartFromTheOldestNeedsNoAbsentVoterForWhatHasExpired(t *testing.T) {
+	b := newBench(t)
+	b.fill(0, 20)
+	a := b.atlas
+	a.Format.InUse, a.Regions = atlas.FeedDatesSince, make([]atlas.Region, 1)
+	a.Proxies = []atlas.Proxy{{ID: 1, State: atlas.Up}, {ID: 2, State: atlas.Absent}}
+	left := &atlas.FeedRemains{Lengths: []atlas.FeedLength{{Feed: theStream.Feed, Records: 20}}, Voters: []object.ProxyID{2}}
+	a.Shelves = []atlas.Shelf{{ID: 1, State: atlas.Retired, Successor: 2, Remains: left}, {ID: 2, State: atlas.Open, Voters: []object.ProxyID{1}}}
+	a.Feeds[0].MaxBytes = 1
+	for range 2 {
+		b.now += 60_000
+		if err := b.Maintain(a, b.now, 1<<40); err != nil {
+			t.Fatal(err)
+		}
+	}
+	read := Reader{Atlas: a, Self: 1, Feed: &a.Feeds[0], Silent: func(object.ProxyID) bool { return false }}.Seek(Filter{}, Oldest)
+	for _, ask := range read.Next() {
+		read.Hear(ask, NewKeeper(1, b.Store, nil).Answer(a, 1, ask.Question, b.now))
+	}
+	if at := read.Page().Cursor.Shelves[0].At.Next; at != 20 {
+		t.Errorf("it starts at %d, and so gets a needless gap", at)
 	}
 }

@@ -193,7 +193,7 @@ type Batch struct {
 	To      Position
 	Records []byte `msg:",zerocopy"`
 	Survey  *Survey
-	// Ended goes with Skipped. The feed's limits have ended the records before that number.
+	// Ended goes with Skipped, and with the position of the oldest. The feed's limits have ended the records before that number.
 	Ended uint64 `since:"3"`
 }
 

@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
@@ -61,6 +62,8 @@ func (k *Keeper) serve(a *atlas.Atlas, q *Question, w *Want, now object.Millis) 
 		b.To.Sum = k.store.sumBefore(id, b.To.Next)
 		if (b.Status < More || q.Since == Oldest && b.To.Next > 0) && k.supplied(id, now) {
 			b.Status = Unsure
+		} else if q.Since == Oldest {
+			b.Ended = k.store.endedToTell(a, id, now)
 		}
 		return b
 	case q.Kind == Records:
@@ -84,28 +87,31 @@ func (k *Keeper) serve(a *atlas.Atlas, q *Question, w *Want, now object.Millis) 
 
 // keepers lists the proxies that should have a shelf's records.
 func keepers(a *atlas.Atlas, id object.ShelfID) []object.ProxyID {
-	for range a.Shelves {
-		switch s := a.Shelf(id); {
-		case s == nil:
-			return nil
-		case s.Ended():
-			id = s.Successor
-		default:
+	for s := range lineage(a, id) {
+		if !s.Ended() {
 			return s.Voters
 		}
 	}
 	return nil
 }
 
+// lineage yields a shelf and its successors, as far as one that has not ended.
+func lineage(a *atlas.Atlas, id object.ShelfID) iter.Seq[*atlas.Shelf] {
+	return func(yield func(*atlas.Shelf) bool) {
+		for hops, s := 0, a.Shelf(id); s != nil && hops < len(a.Shelves); hops, s = hops+1, a.Shelf(s.Successor) {
+			if !yield(s) || !s.Ended() {
+				return
+			}
+		}
+	}
+}
+
 // sources lists the proxies that may have a shelf's records: its keepers, those that were so lately, and those that wait to leave.
 func sources(a *atlas.Atlas, id object.ShelfID) (ids []object.ProxyID) {
-	for hops, s := 0, a.Shelf(id); s != nil && hops < len(a.Shelves); hops, s = hops+1, a.Shelf(s.Successor) {
+	for s := range lineage(a, id) {
 		ids = append(append(ids, s.Voters...), s.Former...)
 		if s.Remains != nil {
 			ids = append(ids, s.Remains.Voters...)
-		}
-		if !s.Ended() {
-			break
 		}
 	}
 	for i := range a.Proxies {

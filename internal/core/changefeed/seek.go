@@ -48,7 +48,8 @@ func (r *Read) place(t *task) {
 		t.Over = slices.Contains(shown, endless)
 	case len(shown) > 0 && since == Now:
 		t.At.Next = slices.Max(shown)
-	case doubtful && since == Oldest && !r.showsOldest(t):
+	case since == Oldest && doubtful && !r.mostKeepers(t, func(b Batch) bool { return b.Status == More || b.Status == Skipped }):
+	case since == Oldest && r.lacksLastVoters(t) && !t.expiredBefore(shown):
 	case len(shown) > 0:
 		t.At.Next = slices.Min(shown)
 	case since == Oldest:
@@ -96,16 +97,27 @@ func (r *Read) placeAgain(t *task) bool {
 	return false
 }
 
-// showsOldest reports whether enough sources have answered for one of them to have a stream's oldest record.
-// The keepers of a retired shelf's stream may have yet to get it from that shelf's voters.
-func (r *Read) showsOldest(t *task) bool {
-	if left := r.Atlas.Shelf(t.Shelf).Remains; left != nil {
-		silent := slices.DeleteFunc(slices.Clone(left.Voters), func(id object.ProxyID) bool { return !slices.Contains(t.awaited, id) })
-		if 2*len(silent) > len(left.Voters) {
-			return false
+// lacksLastVoters reports whether a retired shelf's oldest records may be only with proxies that have not answered, absent ones included.
+// Its keepers may have yet to get them from its last voters, or from those of a successor that has retired too.
+func (r *Read) lacksLastVoters(t *task) bool {
+	silent := func(id object.ProxyID) bool {
+		return slices.Contains(t.awaited, id) || r.Atlas.Proxy(id).State == atlas.Absent
+	}
+	for s := range lineage(r.Atlas, t.Shelf) {
+		if s.Remains == nil {
+			continue
+		}
+		left := slices.DeleteFunc(slices.Clone(s.Remains.Voters), func(id object.ProxyID) bool { return r.Atlas.Proxy(id).State == atlas.Removed })
+		if answered := slices.DeleteFunc(slices.Clone(left), silent); len(left) > 0 && 2*len(answered) <= len(left) {
+			return true
 		}
 	}
-	return r.mostKeepers(t, func(b Batch) bool { return b.Status == More || b.Status == Skipped })
+	return false
+}
+
+// expiredBefore reports whether a source has said that the feed's limits have ended all records before the first of some positions.
+func (t *task) expiredBefore(shown []uint64) bool {
+	return len(shown) > 0 && slices.ContainsFunc(t.heard, func(b Batch) bool { return b.Ended >= slices.Min(shown) })
 }
 
 // fromStart leaves out the encoded records that come before the consumer's start.
