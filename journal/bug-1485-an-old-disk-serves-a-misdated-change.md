@@ -10,7 +10,7 @@ Such a disk also brings a value back if a recovery takes it for a shelf's best s
 **Cause.** The ledger covers only changes that are dated before the erasure's end. A recovery knows only the erasures that are in the atlas.
 
 **Fix.** A receipt stays until its date has come, so the receipts show which future dates are in use, even if feeds have dropped their changes.
-Proxies tell each other those as they agree on an erasure, and its entry in the ledger covers them too (`erasure/misdated.go`). The recovery is [bug 1666](bug-1666-a-recovery-revives-an-erased-value.md), which is open.
+Proxies tell each other those as they agree on an erasure, and its entry in the ledger covers them too (`erasure/misdated.go`). The recovery is [bug 1666](bug-1666-a-recovery-revives-an-erased-value.md).
 
 Not every wrong date is in a receipt: see [bug 1730](bug-1730-no-receipt-shows-a-wrong-date.md).
 

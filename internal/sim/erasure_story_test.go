@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // lastVersion is 0 if the proxy cannot tell it.
@@ -66,12 +66,7 @@ func TestAProxyWithoutRoomForWatchesTellsAKeysLastVersion(t *testing.T) {
 
 func TestARecoveryRevivesNoValueThatIsBeingErased(t *testing.T) { recoverAfterErasure(t, false) }
 
-func TestARecoveryRevivesNoValueWhoseErasureHasEnded(t *testing.T) {
-	if knownbug.Fails(t, 1666, `erased\S* is `) {
-		return
-	}
-	recoverAfterErasure(t, true)
-}
+func TestARecoveryRevivesNoValueWhoseErasureHasEnded(t *testing.T) { recoverAfterErasure(t, true) }
 
 // recoverAfterErasure has survivors that lack a key's delete, as old disks would.
 func recoverAfterErasure(t *testing.T, ended bool) {
@@ -83,15 +78,26 @@ func recoverAfterErasure(t *testing.T, ended bool) {
 	s.Advance(time.Second)
 	s.Cut(s.voters[:3], s.voters[3:])
 	s.put("osaka-1", erased, "")
-	for _, e := range []atlas.Erasure{{Key: erased, Through: last}, {Key: other, Through: earlier}} {
+	erasures := []atlas.Erasure{{Key: erased, Through: last}, {Key: other, Through: earlier}}
+	for _, e := range erasures {
 		s.require(s.Command(s.bystander, atlas.Command{Erase: &e}).Status == object.Succeeded, "%s is not erased", e.Key)
 	}
 	if ended {
 		s.require(s.Command(s.bystander, atlas.Command{EndErasures: s.atlas.Version}).Status == object.Succeeded, "the erasures do not end")
 	}
 	crashAll(s.voters[:3])
+	for _, m := range s.voters[3:] {
+		m.lacksLedger = ended
+	}
 	s.declareLost()
-	s.recoveryReport()
+	if ended { // the survivors hear of them late
+		s.Advance(time.Minute)
+		for _, m := range s.voters[3:] {
+			m.missedErasures, m.lacksLedger = erasures, false
+		}
+	}
+	report := s.recoveryReport()
+	s.require(slices.Contains(report.Lost.Keys, erased), "the report does not list %s as lost: %+v", erased, report)
 	for key, want := range map[object.Key]string{erased: "", other: "2"} {
 		got := s.Get(s.bystander, key).Outcome
 		s.require(got.Status == object.Succeeded && string(got.Got[0].JSON) == want, "%s is %s", key, brief(got))

@@ -26,6 +26,9 @@ type Group interface {
 // Inventories is what one proxy keeps for successors to read: its replicas of lost shelves until their recovery is
 // published, and its replicas of live ones as they were at the cut, until the plan is made. It has at most one of each shelf.
 type Inventories struct {
+	// Missed, if set, returns the erasures that have been done elsewhere, and not on this disk. It reports whether those are known yet.
+	Missed func() ([]atlas.Erasure, bool)
+
 	env    *env.Env
 	frozen []frozen
 	marked []marked
@@ -136,7 +139,12 @@ func (k *Inventories) Answer(to object.ProxyID, m *wire.ReadInventory, replica *
 	page := &wire.Inventory{Successor: m.Successor, Shelf: m.Source.Shelf, After: m.After}
 	switch inventory := k.find(m); {
 	case inventory != nil:
+		missed, known := k.missedBy(m.Source)
+		if !known {
+			return
+		}
 		page.Items, page.Through = inventory.Page(m.After, min(m.Bytes, pageKiB<<10))
+		leaveOutErased(page.Items, missed)
 		if m.WithSummary {
 			page.Summary = inventory.Summary()
 		}
@@ -146,6 +154,31 @@ func (k *Inventories) Answer(to object.ProxyID, m *wire.ReadInventory, replica *
 		return
 	}
 	k.env.Send(to, page)
+}
+
+// missedBy returns the erasures whose values an inventory may still have. A frozen replica may be from an old disk, which
+// only its own proxy can tell. The answer stays the same during a recovery, since no erasure is done meanwhile.
+func (k *Inventories) missedBy(source atlas.Source) (_ []atlas.Erasure, known bool) {
+	if source.Survivor == 0 || k.Missed == nil {
+		return nil, true
+	}
+	return k.Missed()
+}
+
+// leaveOutErased puts copies without values in the place of the erased ones. Each has a lower move count than its item, which
+// tells a planner of any release that there has been a later state. So the key is reported as lost, and not as deleted.
+func leaveOutErased(items []shelf.Item, erasures []atlas.Erasure) {
+	through := map[object.Key]object.Version{}
+	for _, e := range erasures {
+		through[e.Key] = max(through[e.Key], e.Through)
+	}
+	for i := range items {
+		if o := items[i].Object; o != nil && o.Exists() && o.Version <= through[o.Key] {
+			emptied := *o
+			emptied.Value, emptied.Moves = nil, max(o.Moves, 1)-1
+			items[i].Object = &emptied
+		}
+	}
 }
 
 func (k *Inventories) find(m *wire.ReadInventory) *shelf.Inventory {

@@ -15,7 +15,7 @@ import (
 
 // The atlas drops an erasure once every proxy has said that it has done it. So a proxy misses none while it runs.
 // But it may start on an older copy of its disk, or as a newcomer. So it first asks the others for their ledgers, and
-// takes the longest. Until then it makes no page of a feed, and does no erasure.
+// takes the longest. Until then it makes no page of a feed, gives no recovery its replica, and does no erasure.
 //
 // Every page passes its maker's ledger, and every gift of records its taker's. So it does not matter
 // what an old disk or an old cut tells another proxy.
@@ -102,6 +102,16 @@ func (s *Service) missed(a *atlas.Atlas) []atlas.Erasure {
 	return slices.DeleteFunc(erasuresOf(after(l.Entries, l.Done)), func(e atlas.Erasure) bool {
 		return e.ID > a.Version || len(a.Erasures) > 0 && e.ID >= a.Erasures[0].ID
 	})
+}
+
+// Missed is node.Config.MissedErasures. It leaves out those that were done before this proxy joined, since its disk never had their values.
+func (s *Service) Missed() (_ []atlas.Erasure, known bool) {
+	a := s.Proxy.Atlas()
+	if !s.hasCaughtUp() {
+		return nil, !everErased(a)
+	}
+	l, joined := s.ledger.Load(), a.Proxy(s.Self).Joined
+	return erasuresOf(slices.DeleteFunc(slices.Clone(after(l.Entries, l.Done)), func(e entry) bool { return e.DoneIn < joined })), true
 }
 
 // Owed returns an atlas whose erasures are those that this disk has to do. They must be done in order, so it has none until all are known.
