@@ -1,15 +1,20 @@
-# Bug 1731: an old disk serves a misdated value that feeds had dropped before its erasure
+# Bug 1731: an old disk served a misdated value that feeds had dropped before its erasure
 
-State: open
+State: fixed
 
 Found by: a test of the fix of [bug 1485](bug-1485-an-old-disk-serves-a-misdated-change.md) from outside
 
-**How it shows.** As [bug 1730](bug-1730-no-receipt-shows-a-wrong-date.md) did, if a feed's limits have ended the change at all proxies before the erasure, and its date is still to come.
+**How it showed.** As [bug 1730](bug-1730-no-receipt-shows-a-wrong-date.md) did, if a feed's limits had ended the change at all proxies before the erasure, and its date was still to come.
 On real processes, with `--keep` raised again meanwhile, all six proxies then served the value.
 
-**Cause.** The ledger covers a future date only if a receipt or a feed shows it. Here only the old disk does.
+**Cause.** The ledger covered a future date only if a receipt or a feed showed it. Here only the old disk did.
 
-**Why it is open.** A stream remembers only the date of the last segment that it has dropped. Going by versions alone would hide new values.
-A proxy could go by those only for the records that its disk had before it learned of the erasure, but a page does not say which disk a record is from. That has not been built.
+**Fix.** A store that drops a segment keeps those of its dates that have not surely come, in the names of at most four empty files (`changefeed/ahead.go`). An erasure's entry covers them like the others.
+The old disk's own proxy has had the change, so at least that one has either the change or its date.
 
-**Test.** `TestAnOldDiskBringsBackNoMisdatedChangeThatFeedsHaveDropped` is expected to fail.
+**What lost.** Going by versions alone would hide new values. The old disk's proxy could go by those for what it had before it learned of the erasure,
+but would have to hold back its records at every start, and tell the replayed ones from the new. Noting the dates as records are written would cost every write, where a drop of such a segment is rare.
+
+**Test.** `TestAnOldDiskBringsBackNoMisdatedChangeThatFeedsHaveDropped`, `TestAStoreKeepsTheFutureDatesThatItDropsUntilTheyHaveCome`. The case on real processes passes too.
+
+**Cost.** A segment with such dates is read once more before it goes, and the folder is synced. A new value is hidden if it bears one of those dates, and an erasure has named a version beyond it.

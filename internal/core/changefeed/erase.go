@@ -93,30 +93,17 @@ func (s *Store) Erased() (id atlas.Version) {
 	return id
 }
 
-// ErasedDates has the dates of the changes that this run's erasures have covered, but for those that have surely come.
-func (s *Store) ErasedDates() (spans []object.Span) {
-	s.locked(func() { spans = s.erasedDates.Later })
-	return spans
-}
-
-// eraseRun is eraser.apply, and adds to ErasedDates. That takes in changes that have lost their values before a restart.
+// eraseRun is eraser.apply, and adds to DatesAhead. That takes in changes that have lost their values before a restart.
 func (s *Store) eraseRun(e eraser, r run) (_ run, changed bool) {
 	if past := s.Past(); len(e) > 0 && r.newest > past {
 		_ = Each(r.records, func(record *Record, _ []byte) bool { // a store has encoded them
 			if at := record.At; at > past && slices.ContainsFunc(record.Changes, func(c Change) bool { return e.covers(&c, at) }) {
-				s.noteErased(at)
+				s.locked(func() { s.erasedDates = stillAhead(past, s.erasedDates, []object.Span{{First: at, Last: at}}) })
 			}
 			return true
 		})
 	}
 	return e.apply(r)
-}
-
-func (s *Store) noteErased(at object.Millis) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	ahead := slices.DeleteFunc(slices.Clone(s.erasedDates.Later), func(span object.Span) bool { return span.Last <= s.past })
-	s.erasedDates = object.Dates{Later: ahead}.With(object.Span{First: at, Last: at}, 0)
 }
 
 // erase takes a step through the segments that were written before the atlas's erasures.

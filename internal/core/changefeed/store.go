@@ -37,10 +37,11 @@ type Store struct {
 	unwritten     int // bytes
 	asked, synced Ticket
 	erased        atlas.Version
-	erasedDates   object.Dates  // see ErasedDates
 	past          object.Millis // see env.Env.Past
 	round         round
 	disk          diskState
+	// These are the parts of DatesAhead. They are never changed in place.
+	erasedDates, droppedDates []object.Span
 
 	writer struct {
 		sync.Mutex
@@ -53,6 +54,7 @@ type Store struct {
 
 	// These are Maintain's own.
 	flushed, thinned object.Millis
+	savedDates       []object.Span // the droppedDates that have files
 }
 
 // Ticket stands for a sync that has been asked for.
@@ -117,6 +119,11 @@ func (s *Store) load(name string, size int64) (err error) {
 	if id, h, ok := horizonNamed(name); ok {
 		s.stream(id).horizon = h
 		return s.keepHorizon(s.stream(id), h)
+	}
+	if span, ok := spanNamed(name); ok {
+		s.savedDates = append(s.savedDates, span)
+		s.droppedDates = stillAhead(0, s.savedDates)
+		return nil
 	}
 	seg := segmentNamed(name, size)
 	if name == rewriteName {
@@ -262,7 +269,7 @@ func (s *Store) hasSynced(shelf object.ShelfID, t Ticket) bool {
 func (s *Store) Idle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.streams)+len(s.heads) == 0 && s.synced == s.asked
+	return len(s.streams)+len(s.heads)+len(s.droppedDates) == 0 && s.synced == s.asked
 }
 
 // locked calls a function with the lock.

@@ -92,6 +92,8 @@ func (s *Store) outstays(seg *segment, feed *atlas.Feed) bool {
 func (s *Store) drop(seg *segment, forGood bool) error {
 	s.writer.Lock()
 	defer s.writer.Unlock()
+	s.noteDropped(seg)
+	unsaved := s.saveDropped() // a full disk must get its room all the same
 	s.locked(func() {
 		st := s.streams[seg.stream]
 		st.segments = slices.DeleteFunc(st.segments, func(other *segment) bool { return other == seg })
@@ -104,7 +106,7 @@ func (s *Store) drop(seg *segment, forGood bool) error {
 			st.owed.add(seg.Span)
 		}
 	})
-	return s.files.Remove(seg.name())
+	return cmp.Or(s.files.Remove(seg.name()), unsaved)
 }
 
 // abandonUnwritable lets go of the records that the disk fails to take while most keepers can, so that the logs need not grow for ever.
@@ -138,14 +140,13 @@ func (s *Store) sweep(a *atlas.Atlas) (err error) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	var names []string
+	var gone []*segment
 	s.locked(func() {
 		for _, st := range s.sorted() {
 			if !st.void && !removed(a, st.id) {
 				continue
 			}
-			for _, seg := range st.segments {
-				names = append(names, seg.name())
-			}
+			gone = append(gone, st.segments...)
 			if st.savedHorizon.End > 0 {
 				names = append(names, st.savedHorizon.name(st.id))
 			}
@@ -159,6 +160,13 @@ func (s *Store) sweep(a *atlas.Atlas) (err error) {
 			}
 		}
 	})
+	for _, seg := range gone {
+		s.noteDropped(seg)
+		names = append(names, seg.name())
+	}
+	if len(gone) > 0 {
+		err = s.saveDropped()
+	}
 	for _, name := range names {
 		err = cmp.Or(s.files.Remove(name), err)
 	}

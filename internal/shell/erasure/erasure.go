@@ -205,7 +205,7 @@ func (s *Service) search(due []atlas.Erasure, now object.Millis) (finds shelf.Fi
 		maps.Copy(seen, finds.Given)
 		s.receipts.see(due, seen, now)
 		s.misdated.see(finds.Late, object.Millis(s.Proxy.Atlas().Settings.Receipts.Milliseconds()))
-		s.misdated.add(s.Feeds.ErasedDates())
+		s.misdated.add(s.Feeds.DatesAhead())
 	}
 	return finds, inTouch
 }

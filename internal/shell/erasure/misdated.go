@@ -9,7 +9,7 @@ import (
 
 // misdated has the future dates that changes may bear already, from clocks that were ahead. A ledger's entry must cover those too.
 //
-// Each proxy goes by the changes that it erases in its feeds. Those may have dropped one, so it also goes by the receipts
+// Each proxy goes by the changes that it erases in its feeds, and by those that they have dropped. It also goes by the receipts
 // that it sees, whose IDs the same clocks may have dated. It hears of the others' dates as they agree on an erasure.
 type misdated struct {
 	mu    sync.Mutex

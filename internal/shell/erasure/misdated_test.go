@@ -9,7 +9,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/feeds"
 )
 
@@ -18,13 +17,9 @@ func withMisdatedChange(t *testing.T) (c *cluster, date object.Millis) {
 	c = newCluster(t)
 	c.atlas.Feeds = []atlas.Feed{{ID: 1, Keep: time.Hour, MaxBytes: 1 << 30}}
 	c.atlas.Shelves = []atlas.Shelf{{ID: 1, State: atlas.Open}}
-	opened, err := feeds.Open(t.TempDir(), feeds.Config{Proxy: struct{ feeds.Proxy }{}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.proxies[1].service.Feeds = opened.Store
+	c.openFeed()
 	state := shelf.New(1)
-	changefeed.NewRecorder(opened.Store).Attach(state, nil)
+	changefeed.NewRecorder(c.proxies[1].service.Feeds).Attach(state, nil)
 	for _, change := range []shelf.Change{
 		{Feed: &shelf.Feeding{Atlas: 1, Streams: []shelf.Stream{{Feed: 1}}}},
 		{Take: &shelf.Parcel{Giver: 2, Taker: 1, Number: 1, Objects: []*object.Object{{Key: "k"}}}},
@@ -34,6 +29,15 @@ func withMisdatedChange(t *testing.T) (c *cluster, date object.Millis) {
 		state.Apply(&change)
 	}
 	return c, c.now + day
+}
+
+func (c *cluster) openFeed() {
+	p := c.proxies[1]
+	opened, err := feeds.Open(p.file+".feeds", feeds.Config{Proxy: struct{ feeds.Proxy }{}})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	p.service.Feeds = opened.Store
 }
 
 func (c *cluster) maintainFeed() {
@@ -69,11 +73,13 @@ func TestAnOldDiskBringsBackNoMisdatedChangeThatOnlyAFeedShows(t *testing.T) {
 }
 
 func TestAnOldDiskBringsBackNoMisdatedChangeThatFeedsHaveDropped(t *testing.T) {
-	if knownbug.Fails(t, 1731, "of 0 ms after the erased one has its value is true") {
-		return
+	for _, restarts := range []bool{false, true} {
+		c, date := withMisdatedChange(t)
+		c.atlas.Feeds[0].MaxBytes = 1
+		c.maintainFeed()
+		if restarts {
+			c.openFeed()
+		}
+		c.eraseMisdated(date)
 	}
-	c, date := withMisdatedChange(t)
-	c.atlas.Feeds[0].MaxBytes = 1
-	c.maintainFeed()
-	c.eraseMisdated(date)
 }
