@@ -13,7 +13,7 @@ So it does if the client's clock was ahead too, and all stayed so for longer tha
 
 **What lost.** The dates of expired receipts would cover only the second case. All dates up to a feed's newest would be simpler, but would hide a key's new values until then if an erasure names too high a version.
 
-**What is left.** A change that feeds have dropped is [bug 1731](bug-1731-a-dropped-misdated-change-returns.md).
+A change that feeds have dropped was [bug 1731](bug-1731-a-dropped-misdated-change-returns.md).
 
 **Test.** `TestAnOldDiskBringsBackNoMisdatedChangeThatOnlyAFeedShows`. Both cases pass on real processes.
 

@@ -557,7 +557,7 @@ A tester who had not made the change read each of these.
 | `TestAMemberProvesItsJoinToACopyFromNineSponsorsAgo` | It is no longer expected to fail. The proof may follow the handshake, where it had to be in it | as strict on who is believed, and another's lineage must fail. It calls the steps itself, so `TestACopyMeetsAMemberFromManySponsorsLater` holds that links take them |
 | `TestAShelfThatHasEndedAgainWithOtherChangesIsNotPassedOver` | It replaces bug 1415's expected failure. Its cursor comes from a page, and it tries six ends | stricter: it demands exactly one gap, and none for the same end. It no longer demands one of a cursor of 4fe11fcb, which does not say how its shelf ended |
 | `TestAnOldDiskBringsBackNoMisdatedChange` | A receipt bears the change's date, and other dates must keep their values | weaker: it had assumed no receipt, and real processes failed without one. That demand is back in the test of [bug 1730](bug-1730-no-receipt-shows-a-wrong-date.md) and the expected failure of [bug 1731](bug-1731-a-dropped-misdated-change-returns.md) |
-| `TestAnErasureWaitsForAReceiptThatMovesBetweenFirstLooks` | The old shelf's proxy remembers the receipt, which a story demands of the core | the same demand in an easier case: it no longer covers a restart of all that shelf's replicas between the move and their looks |
+| `TestAnErasureWaitsForAReceiptThatMovesBetweenFirstLooks` | For a while the old shelf's proxy remembered the receipt, which is now `TestAnErasureWaitsForAReceiptThatOnlyItsOldShelfSawMove`. It is the first case again, and the receipt arrives through the core's own hook | as strict as at first: no proxy of the old shelf knows of the receipt |
 | `TestARecoveryRevivesNoValueWhoseErasureHasEnded` | It is no longer expected to fail. It tells the survivors which erasures they have missed, a minute late, since the simulator has no ledgers | the same demand, and the report must list the key as lost. `TestOnlyADiskThatHasMissedAnErasureTellsARecoveryOfIt` holds the shell to its part |
 | `TestAnErasureThroughNoVersionCoversAllOfADeletedKeysValues` | A test of the API replaces bug 1545's expected failure in the ledger | as strict for a request to a proxy of this release, together with `TestAnErasureThatHasEndedStillHidesItsValues`. The command of 4fe11fcb and an old disk pass on real processes |
 | `TestAPauseBeforeAStepMakesATableNoFresher` | Its page says when it was asked for | as strict: the pause and the limit stay. It does not show that the client sets that time, which a real follower did |

@@ -67,12 +67,14 @@ func TestAProxyRemembersAReceiptOfTheFutureThatHasLeftIt(t *testing.T) {
 		op.ID = object.NewOpID(op.ID.Time()+object.MaxLead/2, 1, 0)
 		s.Succeeded(s.Do("osaka-2", op))
 		s.MustPut("seoul-2", key, "2")
-		var all []*shelf.Remnants
-		for _, r := range s.Machine("osaka-2").Core().Remnants() {
-			all = append(all, r.Remnants)
-		}
-		if given := shelf.Search(all, nil, 0).Given; len(given) != 1 || !given[int64(op.ID.Time())/1000] {
-			t.Errorf("it remembers the seconds %v", given)
+		for _, name := range []string{"osaka-2", "seoul-2"} { // it has left the first, and reached the second
+			var all []*shelf.Remnants
+			for _, r := range s.Machine(name).Core().Remnants() {
+				all = append(all, r.Remnants)
+			}
+			if moved := shelf.Search(all, nil, 0).Moved; len(moved) != 1 || !moved[int64(op.ID.Time())/1000] {
+				t.Errorf("%s remembers the seconds %v", name, moved)
+			}
 		}
 	}, story.Pull)
 }

@@ -16,7 +16,7 @@ func (n *Node) Remnants() (all []Remnants) {
 	for _, s := range n.replicas.shelves {
 		all = append(all, Remnants{s.state.Remnants(), s.inTouch()})
 	}
-	return append(all, Remnants{shelf.RemnantsOfGiven(n.env.Given), true})
+	return append(all, Remnants{shelf.RemnantsOfMoved(n.env.Moved), true})
 }
 
 // Scrub has every replica of a shelf forget the log that it has applied, in memory and

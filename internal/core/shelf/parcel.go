@@ -51,13 +51,13 @@ func (s *State) give(g *Give) {
 	t.Outbox = append(t.Outbox, parcel)
 	parcel.weight = before - s.bytes
 	s.bytes = before // the objects count until the parcel is forgotten
-	if s.onGive != nil {
-		s.onGive(parcel.Objects)
+	if s.onMove != nil {
+		s.onMove(parcel.Objects)
 	}
 }
 
-// OnGive has a function told of the objects that leave. Copies of the state tell nobody.
-func (s *State) OnGive(tell func([]*object.Object)) { s.onGive = tell }
+// OnMove has a function told of the objects that leave or arrive. Copies of the state tell nobody.
+func (s *State) OnMove(tell func([]*object.Object)) { s.onMove = tell }
 
 func (s *State) take(p *Parcel) {
 	t := s.lane(Lane{p.Giver, p.Express})
@@ -81,6 +81,9 @@ func (s *State) take(p *Parcel) {
 	}
 	if p.Express {
 		t.Unconfirmed = append(t.Unconfirmed, Took{p.Number, p.Arrows()})
+	}
+	if s.onMove != nil {
+		s.onMove(p.Objects)
 	}
 }
 

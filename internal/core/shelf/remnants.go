@@ -11,12 +11,12 @@ import (
 type Remnants struct {
 	contents *Contents
 	archived map[int64]*generation
-	given    []int64
+	moved    []int64
 }
 
-// RemnantsOfGiven stands for the receipts of some seconds, which have left for other shelves.
-func RemnantsOfGiven(seconds []int64) *Remnants {
-	return &Remnants{contents: New(0).Contents(), given: slices.Clone(seconds)}
+// RemnantsOfMoved stands for the receipts of some seconds, which have left for other shelves or come from them.
+func RemnantsOfMoved(seconds []int64) *Remnants {
+	return &Remnants{contents: New(0).Contents(), moved: slices.Clone(seconds)}
 }
 
 // Remnants captures a committed state.
@@ -34,8 +34,8 @@ type Finds struct {
 	Keys map[object.Key]bool
 	// Seconds are the dates of the receipts that may tell of a value. A receipt does not say which keys its operation has read.
 	Seconds map[int64]bool
-	// Given are those of RemnantsOfGiven. Late are those after the search's time, of all receipts, whatever they tell.
-	Given, Late map[int64]bool
+	// Moved are those of RemnantsOfMoved. Late are those after the search's time, of all receipts, whatever they tell.
+	Moved, Late map[int64]bool
 
 	after int64
 }
@@ -43,14 +43,14 @@ type Finds struct {
 // Search looks through states for what some erasures are to be rid of. It reads only those
 // archived receipts that are dated after some time, and counts all the others, which are many and soon expire.
 func Search(states []*Remnants, erasures []atlas.Erasure, readAfter object.Millis) Finds {
-	f := Finds{Keys: map[object.Key]bool{}, Seconds: map[int64]bool{}, Given: map[int64]bool{}, Late: map[int64]bool{}, after: second(readAfter)}
+	f := Finds{Keys: map[object.Key]bool{}, Seconds: map[int64]bool{}, Moved: map[int64]bool{}, Late: map[int64]bool{}, after: second(readAfter)}
 	through := map[object.Key]object.Version{}
 	for _, e := range erasures {
 		through[e.Key] = e.Through
 	}
 	for _, r := range states {
-		for _, at := range r.given {
-			f.Given[at] = true
+		for _, at := range r.moved {
+			f.Moved[at] = true
 			f.date(at)
 		}
 		for at, g := range r.archived {

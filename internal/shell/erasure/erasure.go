@@ -20,7 +20,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -201,10 +200,9 @@ func (s *Service) search(due []atlas.Erasure, now object.Millis) (finds shelf.Fi
 		runtimetune.BorrowProc()
 		defer runtimetune.ReturnProc()
 		finds = shelf.Search(states, due, now+object.MaxLead)
-		seen := maps.Clone(finds.Seconds)
-		maps.Copy(seen, finds.Given)
-		s.receipts.see(due, seen, now)
-		s.misdated.see(finds.Late, object.Millis(s.Proxy.Atlas().Settings.Receipts.Milliseconds()))
+		kept := object.Millis(s.Proxy.Atlas().Settings.Receipts.Milliseconds())
+		s.receipts.see(due, finds, now, kept)
+		s.misdated.see(finds.Late, kept)
 		s.misdated.add(s.Feeds.DatesAhead())
 	}
 	return finds, inTouch

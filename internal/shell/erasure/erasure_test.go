@@ -13,6 +13,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -39,14 +40,14 @@ type proxy struct {
 	state   *shelf.State
 	file    string
 	silent  bool
-	given   []int64
+	env     env.Env
 }
 
 func (p *proxy) Atlas() *atlas.Atlas       { return p.cluster.atlas }
 func (p *proxy) Freshness() node.Freshness { return node.CaughtUp }
 
 func (p *proxy) Remnants() ([]node.Remnants, bool) {
-	return []node.Remnants{{Remnants: p.state.Remnants(), InTouch: true}, {Remnants: shelf.RemnantsOfGiven(p.given), InTouch: true}}, true
+	return []node.Remnants{{Remnants: p.state.Remnants(), InTouch: true}, {Remnants: shelf.RemnantsOfMoved(p.env.Moved), InTouch: true}}, true
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -122,13 +123,22 @@ func (c *cluster) erase(key object.Key) atlas.Version {
 }
 
 // hold leaves a replica with only the receipts of some dates, each of which tells the secret.
-func (p *proxy) hold(dates ...object.Millis) {
+func (p *proxy) hold(dates ...object.Millis) { p.take(nil, dates) }
+
+// receive is hold for receipts that the core sees arrive.
+func (p *proxy) receive(dates ...object.Millis) {
+	p.env.WallAtZero = p.cluster.now
+	p.take(p.env.NoteMoved, dates)
+}
+
+func (p *proxy) take(tell func([]*object.Object), dates []object.Millis) {
 	o := &object.Object{Key: "order"}
 	outcome, _ := (&object.Outcome{Result: []byte(secret)}).MarshalMsg(nil)
 	for _, date := range dates {
 		o.Receipts = append(o.Receipts, object.Receipt{ID: object.NewOpID(date, 1, 2), Outcome: outcome})
 	}
 	p.state = shelf.New(1)
+	p.state.OnMove(tell)
 	p.state.Apply(&shelf.Change{Take: &shelf.Parcel{Giver: 2, Taker: 1, Number: 1, Objects: []*object.Object{o}}})
 }
 
@@ -345,13 +355,37 @@ func TestNoProxyScrubsWhileAReceiptCouldStillComeToIt(t *testing.T) {
 
 func TestAnErasureWaitsForAReceiptThatMovesBetweenFirstLooks(t *testing.T) {
 	c := newCluster(t)
-	c.proxies[0].given = []int64{secondOf(c.now + 200_000)}
 	c.begin("k") // the second proxy has looked before the move, and the first after it
+	c.proxies[1].receive(c.now + 200_000)
+	c.now += kept
+	if c.anyScrubs() {
+		t.Error("one scrubs, though the receipt is there")
+	}
+}
+
+// The new shelf's proxies may have restarted, or been sent a snapshot.
+func TestAnErasureWaitsForAReceiptThatOnlyItsOldShelfSawMove(t *testing.T) {
+	c := newCluster(t)
+	c.proxies[0].env.Moved = []int64{secondOf(c.now + 200_000)}
+	c.begin("k")
 	c.proxies[1].hold(c.now + 200_000)
 	c.now += kept
 	if c.anyScrubs() {
 		t.Error("one scrubs, though the receipt is there")
 	}
+}
+
+func TestReceiptsOfAFastClockThatKeepMovingHoldUpNoErasureForGood(t *testing.T) {
+	c := newCluster(t)
+	c.begin("k")
+	for range 4 {
+		c.now += kept
+		c.proxies[1].receive(c.now + object.MaxLead/2)
+		if c.anyScrubs() {
+			return
+		}
+	}
+	t.Error("none scrubs")
 }
 
 func TestAnErasureHidesItsChangesFromItsBeginning(t *testing.T) {

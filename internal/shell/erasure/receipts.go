@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 // wrongLead is how far ahead of the cluster's time only a wrong clock can have let a receipt be dated.
@@ -19,6 +20,8 @@ const wrongLead = object.MaxLead + 5000
 // erasure waits for all the receipts that this proxy's replicas have when it first looks, whatever their dates.
 // Receipts also arrive with objects from other shelves. So it waits for any that right clocks could have let run before it, and
 // for those that are dated in the future here or at another proxy, which tells this one of them.
+// One may have left a shelf before its proxies' first looks, and reached another after theirs. So it also waits for those that were
+// dated well ahead when they moved from or to here (env.MovedReceipts), until the look at which its wait could first have ended.
 type receiptWaits struct {
 	mu    sync.Mutex
 	waits map[atlas.Version]receiptWait // by the erasure's ID
@@ -32,6 +35,8 @@ type receiptWait struct {
 	later []int64
 	// newest is the last second of any that has been seen here, but for those of the future.
 	newest int64
+	// closed is set once no further seconds are added, or clients with fast clocks could hold it up for good.
+	closed bool
 }
 
 func (w receiptWait) isFor(second int64) bool {
@@ -57,8 +62,10 @@ func (r *receiptWaits) worthALook(id atlas.Version, now, kept object.Millis) boo
 	return !r.begun(id, now) || r.waits[id].at+kept <= now
 }
 
-// see takes the seconds of the receipts that the replicas have now, while some erasures, at least one, are to be done.
-func (r *receiptWaits) see(erasures []atlas.Erasure, seconds map[int64]bool, now object.Millis) {
+// see takes what a look has found, while some erasures, at least one, are to be done.
+func (r *receiptWaits) see(erasures []atlas.Erasure, finds shelf.Finds, now, kept object.Millis) {
+	seconds := maps.Clone(finds.Seconds)
+	maps.Copy(seconds, finds.Moved)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, e := range erasures {
@@ -69,10 +76,14 @@ func (r *receiptWaits) see(erasures []atlas.Erasure, seconds map[int64]bool, now
 		}
 		w := r.waits[e.ID]
 		for s := range seconds {
+			if finds.Moved[s] && !w.closed && !w.isFor(s) {
+				w.later = append(w.later, s)
+			}
 			if w.isFor(s) && r.ahead[s] == 0 && s <= secondOf(now+wrongLead) {
 				w.newest = max(w.newest, s)
 			}
 		}
+		w.closed = w.closed || w.at+kept <= now
 		r.waits[e.ID] = w
 	}
 	last := erasures[len(erasures)-1].ID
