@@ -556,7 +556,8 @@ A tester who had not made the change read each of these.
 | `test/operators/id_runs_twice.py` | It picks its victims later, and starts over, up to five times, if the call outlived its shelf and the retry got the same answer | stricter: a pass still needs the 410, and now an unchanged `first`. A second run of the ID never leads to a new start |
 | `TestAMemberProvesItsJoinToACopyFromNineSponsorsAgo` | It is no longer expected to fail. The proof may follow the handshake, where it had to be in it | as strict on who is believed, and another's lineage must fail. It calls the steps itself, so `TestACopyMeetsAMemberFromManySponsorsLater` holds that links take them |
 | `TestAShelfThatHasEndedAgainWithOtherChangesIsNotPassedOver` | It replaces bug 1415's expected failure. Its cursor comes from a page, and it tries six ends | stricter: it demands exactly one gap, and none for the same end. It no longer demands one of a cursor of 4fe11fcb, which does not say how its shelf ended |
-| `TestAnOldDiskBringsBackNoMisdatedChange` | A receipt bears the change's date, and other dates must keep their values | weaker: it had assumed no receipt, and real processes failed without one. That demand is back in the test of [bug 1730](bug-1730-no-receipt-shows-a-wrong-date.md) and the expected failure of [bug 1731](bug-1731-a-dropped-misdated-change-returns.md) |
+| `TestAnOldDiskBringsBackNoMisdatedChange` | For a while a receipt bore the change's date, which is now `TestAnOldDiskBringsBackNoMisdatedChangeThatOnlyAReceiptShows`. It is the first case again, in which nothing shows the date | stricter than at first: a page and the old disk's own erasure must cover the change too |
+| The three tests of misdated changes that a receipt or a feed shows or has dropped | They look once the dates have come, and not while those are a day ahead | stricter on the erased value, which must stay hidden then. A covered version of a neighbouring date is now demanded only once right clocks could have made it: until then the first case forbids showing it |
 | `TestAnErasureWaitsForAReceiptThatMovesBetweenFirstLooks` | For a while the old shelf's proxy remembered the receipt, which is now `TestAnErasureWaitsForAReceiptThatOnlyItsOldShelfSawMove`. It is the first case again, and the receipt arrives through the core's own hook | as strict as at first: no proxy of the old shelf knows of the receipt |
 | `TestARecoveryRevivesNoValueWhoseErasureHasEnded` | It is no longer expected to fail. It tells the survivors which erasures they have missed, a minute late, since the simulator has no ledgers | the same demand, and the report must list the key as lost. `TestOnlyADiskThatHasMissedAnErasureTellsARecoveryOfIt` holds the shell to its part |
 | `TestAnErasureThroughNoVersionCoversAllOfADeletedKeysValues` | A test of the API replaces bug 1545's expected failure in the ledger | as strict for a request to a proxy of this release, together with `TestAnErasureThatHasEndedStillHidesItsValues`. The command of 4fe11fcb and an old disk pass on real processes |

@@ -48,7 +48,8 @@ func (e eraser) covers(c *Change, at object.Millis) bool {
 }
 
 // apply returns a run with markers in the place of the values, and reports whether it had any.
-func (e eraser) apply(r run) (_ run, changed bool) {
+// Records that are dated after some time count as misdated, and so as older than any erasure.
+func (e eraser) apply(r run, latest object.Millis) (_ run, changed bool) {
 	if len(e) == 0 {
 		return r, false
 	}
@@ -56,7 +57,7 @@ func (e eraser) apply(r run) (_ run, changed bool) {
 	// Most runs have nothing to erase, and are not copied.
 	var records []byte
 	_ = Each(r.records, func(record *Record, encoded []byte) bool { // a store has encoded them
-		erased := e.eraseIn(record)
+		erased := e.eraseIn(record, latest)
 		if erased && !changed {
 			records = append(make([]byte, 0, len(r.records)), r.records[:untouched]...)
 			changed = true
@@ -77,9 +78,13 @@ func (e eraser) apply(r run) (_ run, changed bool) {
 	return r, changed
 }
 
-func (e eraser) eraseIn(r *Record) (changed bool) {
+func (e eraser) eraseIn(r *Record, latest object.Millis) (changed bool) {
+	at := r.At
+	if at > latest {
+		at = Oldest
+	}
 	for i := range r.Changes {
-		if c := &r.Changes[i]; e.covers(c, r.At) && len(c.Value)+len(c.Replaced) > 0 {
+		if c := &r.Changes[i]; e.covers(c, at) && len(c.Value)+len(c.Replaced) > 0 {
 			*c = Change{Key: c.Key, Version: c.Version, Previous: c.Previous, Erased: !c.Deleted(), PreviousErased: c.Previous != 0}
 			changed = true
 		}
@@ -103,7 +108,7 @@ func (s *Store) eraseRun(e eraser, r run) (_ run, changed bool) {
 			return true
 		})
 	}
-	return e.apply(r)
+	return e.apply(r, Now)
 }
 
 // erase takes a step through the segments that were written before the atlas's erasures.

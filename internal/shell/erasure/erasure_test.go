@@ -414,6 +414,28 @@ func TestAnErasureHidesItsObjectsInEarlierSnapshotsFromItsBeginning(t *testing.T
 func TestAnOldDiskBringsBackNoMisdatedChange(t *testing.T) {
 	c := newCluster(t)
 	date := c.now + day
+	record, _ := (&changefeed.Record{At: date, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
+	c.erase("k")
+	if bytes.Contains(c.proxies[0].service.Mask(record), []byte(secret)) {
+		t.Error("a change that is dated a day too late still has the value")
+	}
+	if err := os.Remove(c.proxies[0].file); err != nil {
+		t.Fatal(err)
+	}
+	old := c.start(0)
+	old.catchUp(t.Context())
+	page := &changefeed.Page{Records: [][]byte{record}, Cursor: &changefeed.Cursor{}}
+	if err := old.MaskPage(t.Context(), page); err != nil || bytes.Contains(page.Records[0], []byte(secret)) {
+		t.Errorf("a page has the value, or ends with %v", err)
+	}
+	if owed := old.Owed(c.atlas).Erasures; len(owed) != 1 || !owed[0].Dates.Has(date) || owed[0].Dates.Has(c.now+1) {
+		t.Errorf("the old disk is to do %+v", owed)
+	}
+}
+
+func TestAnOldDiskBringsBackNoMisdatedChangeThatOnlyAReceiptShows(t *testing.T) {
+	c := newCluster(t)
+	date := c.now + day
 	silent, _ := new(object.Outcome).MarshalMsg(nil)
 	stub := &object.Object{Key: "k", Receipts: []object.Receipt{{ID: object.NewOpID(date, 1, 2), Outcome: silent}}}
 	c.proxies[1].state.Apply(&shelf.Change{Take: &shelf.Parcel{Giver: 2, Taker: 1, Number: 1, Objects: []*object.Object{stub}}})
@@ -422,10 +444,12 @@ func TestAnOldDiskBringsBackNoMisdatedChange(t *testing.T) {
 	if !c.anyScrubs() || c.proxies[0].service.finish(c.atlas, id) != nil {
 		t.Fatal("the erasure does not end")
 	}
-	for at, want := range map[object.Millis]bool{date: false, c.now + 1: true, date + 2*kept: true} {
+	ended := c.now
+	c.now = date + 2*kept // no date is in the future any more
+	for at, want := range map[object.Millis]bool{date: false, ended + 1: true, date + 2*kept: true} {
 		record, _ := (&changefeed.Record{At: at, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
 		if got := bytes.Contains(c.start(0).Mask(record), []byte(secret)); got != want {
-			t.Errorf("whether a change of %d ms after the erasure has its value is %v", at-c.now, got)
+			t.Errorf("whether a change of %d ms after the erasure has its value is %v", at-ended, got)
 		}
 	}
 }

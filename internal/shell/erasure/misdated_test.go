@@ -54,6 +54,7 @@ func (c *cluster) eraseMisdated(date object.Millis) {
 	if !c.anyScrubs() || c.proxies[0].service.finish(c.atlas, id) != nil {
 		c.t.Fatal("the erasure does not end")
 	}
+	c.now = date + 1 // no date is in the future any more
 	for at, want := range map[object.Millis]bool{date - 1: true, date: false, date + 1: true} {
 		record, _ := (&changefeed.Record{At: at, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
 		if got := bytes.Contains(c.start(0).Mask(record), []byte(secret)); got != want {
