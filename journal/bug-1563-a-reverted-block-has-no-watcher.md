@@ -20,4 +20,4 @@ A watcher that never ends would outlive every sale. One for each allotment would
 **Cost.** A follow-up that only reads for each region, when a block closes or is opened again. A number in each allotment. A misspelt region has more failed follow-ups.
 A restore makes versions jump too, so after one the block serves all checkouts until it is opened again.
 
-**Not covered.** A block that is spoilt while all its first grants are held up for over 5 s, since no allotment is then open to keep the watcher.
+A block that is spoilt while all its first grants are held up has no open allotment to keep the watcher. That is [bug 1891](bug-1891-a-late-allotment-has-no-watcher.md).

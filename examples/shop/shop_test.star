@@ -1,6 +1,6 @@
 """The shop's tests. `fletch test examples/shop` runs them."""
 
-load("shop.star", "HOLD_SECONDS", "MAX_HOLD_SECONDS", "MAX_SEATS")
+load("shop.star", "HOLD_SECONDS", "MAX_HOLD_SECONDS", "MAX_RELEASED", "MAX_SEATS")
 
 BLOCK, COUNTER, PRICES = "event/0/block/0@osaka", "event/0/counter@osaka", "event/0/prices@osaka"
 SEATS, PRICE = 24, 9000
@@ -66,6 +66,18 @@ def test_an_old_timer_leaves_a_newer_hold_alone(t):
     t.call(**hold("ann", 2))
     t.advance(seconds = 2)
     t.equal(t.call(**checkout("ann"))["lines"][0]["seats"], [1, 2])
+
+def test_a_released_hold_counts_against_its_cart_until_its_time_is_up(t):
+    for n in range(MAX_RELEASED):
+        t.call(**hold("ann", 1, seconds = 600 if n else 5))
+        t.call(**release("ann"))
+    t.rejects("too many released holds", **hold("ann", 1))
+    t.call(**hold("bob", 1))
+    t.call(**checkout("ann", seats = 1))
+    t.advance(seconds = 5)
+    t.call(**hold("ann", 1))
+    t.call(**release("ann"))
+    t.rejects("too many released holds", **hold("ann", 1))
 
 def test_a_shopper_can_only_shop(t):
     t.rejects("a hold lasts", **hold("ann", 1, seconds = MAX_HOLD_SECONDS + 1))

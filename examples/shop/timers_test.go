@@ -5,13 +5,9 @@ import (
 
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestOneCartLeavesFewTimers(t *testing.T) {
-	if knownbug.Fails(t, 1628, "one cart has left 2000 timers") {
-		return
-	}
 	s, keys := newStore(t, 100), []string{cart(0), block(0, 0)}
 	var err error
 	if s.module, err = procedure.Compile(shop.Module, shop.Source); err != nil {

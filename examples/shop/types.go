@@ -20,6 +20,8 @@ type Cart struct {
 	Spent   int64           `json:"spent"`
 	Edits   int             `json:"edits"`
 	Note    string          `json:"note"`
+	// Released has the times at which released holds would have expired, in milliseconds since 1970.
+	Released []int64 `json:"released,omitempty"`
 }
 
 // Held is what a cart holds of one block.

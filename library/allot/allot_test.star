@@ -308,3 +308,23 @@ def test_a_block_lends_to_no_more_regions_than_it_can_call_back(t):
     t.put(PRICES, {"revision": 0, "tiers": [9500]})
     t.call("allot.open_event", write = [PRICES], args = {"regions": ["r%d" % n for n in range(58)]})
     t.rejects("at most 60 regions", "allot.open_block", write = [BLOCK], read = [COUNTER, PRICES])
+
+def test_a_cart_has_one_limit_of_timers_at_blocks_and_allotments(t):
+    keys = {"shop": [cart("sydney"), BLOCK], "allot": [cart("sydney"), allotment("sydney")]}
+    for module in ["shop", "allot"] * 100:
+        t.call(module + ".hold", write = keys[module], args = {"seats": 1})
+        t.call(module + ".release", write = keys[module])
+    for module in keys:
+        t.rejects("too many released holds", module + ".hold", write = keys[module], args = {"seats": 1})
+    t.advance(seconds = 20)
+    t.equal(hold(t, "sydney", seats = 1).ok, True)
+
+def test_a_hold_ends_after_its_closed_allotment_is_deleted(t):
+    hold(t, "sydney", seats = 2)
+    t.call("allot.close_block", write = [BLOCK])
+    t.advance()
+    t.delete(allotment("sydney"))
+    if t.choice([True, False]):
+        open_again(t, percent = 0)  # which makes an allotment that never opens
+    t.advance(seconds = 20)
+    t.equal([t.get(BLOCK)["free"], t.get(BLOCK)["held"], t.get(cart("sydney"))["holds"]], [SEATS, 0, {}])

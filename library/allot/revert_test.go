@@ -25,6 +25,49 @@ func TestARevertedPriceReachesTheAllotments(t *testing.T) {
 	}
 }
 
+func TestAnAllotmentThatOpensAfterItsWatcherHasEndedFollowsThePrices(t *testing.T) {
+	w := newWorld(t, 1, 100)
+	w.modules[allot.Module] = compile(allot.Module, allot.SourceFor(shop.Source)) // which watches prices
+	now := object.Millis(0)
+	runAllBut := func(function string) {
+		for {
+			i := slices.IndexFunc(w.pending, func(f *object.FollowUp) bool { return f.Call.Function != function && f.Due() <= now })
+			if i < 0 {
+				return
+			}
+			f := w.pending[i]
+			w.pending = slices.Delete(w.pending, i, i+1)
+			w.run(f.Context(now), f.Operation())
+		}
+	}
+	w.open(allot.Terms{}, "sydney")
+	runAllBut("receive")
+	right := w.objects[block(0)]
+	w.objects[block(0)] = []byte(`7`)
+	now += 5000
+	runAllBut("receive")
+	w.objects[block(0)] = right
+	runAllBut("")
+
+	w.objects[prices] = []byte(`{"revision":0,"tiers":[7,7,7,7]}`)
+	w.writes[object.Key(prices)]++
+	now += 5000
+	runAllBut("")
+	order := w.atAllotments("sydney", shop.Checkout, 1, w.cart(1, "sydney"), block(0))
+	if !strings.Contains(string(order.Result), `"price":7,`) {
+		t.Errorf("its first buyer gets %s%s", order.Result, order.Detail)
+	}
+
+	w.must(w.call("allot.close_block", nil, keys(block(0))))
+	now += 10_000
+	runAllBut("")
+	now += 5000
+	runAllBut("")
+	if len(w.pending) > 0 {
+		t.Errorf("%s outlives the sale", w.pending[0].Call.Function)
+	}
+}
+
 func TestARegionThatJoinsAfterAPutOfTheBookChargesTheNewPrice(t *testing.T) {
 	w := newWorld(t, 1, 100)
 	w.modules[allot.Module] = compile(allot.Module, allot.SourceFor(shop.Source)) // which watches prices
