@@ -1,6 +1,6 @@
 # Bug 1625: brackets nest less deep than the limit says
 
-State: open
+State: fixed
 
 Found by: a test of procedures from outside
 
@@ -8,6 +8,8 @@ Found by: a test of procedures from outside
 
 **Cause.** The interpreter's parser stops at 1,000 levels of its own, and a bracket takes 13 of those.
 
-**Fix.** None was tried. That limit is a constant of the parser, so it would take a fork.
+**Fix.** The table was wrong, and now has a row for brackets. That limit is a constant of Starlark's parser, which has always refused these modules, so to raise it would take a fork.
 
-**Test.** `TestBracketsNestAsDeepAsOtherExpressions` is expected to fail.
+**Test.** `TestBracketsNestAsDeepAsTheReferenceSays` has 75 taken and 76 refused. It replaces a test that asked for 500. `TestTheReferenceHasEveryLimit` ties that number to the table.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Bug 1626: a rule cannot see a token's audience
 
-State: open
+State: fixed
 
 Found by: a test of rights from outside
 
@@ -8,6 +8,8 @@ Found by: a test of rights from outside
 
 **Cause.** `claims.set` keeps none of those five for the user.
 
-**Fix.** None was tried, for lack of time. To keep them adds bytes to each of a user's calls, and fields to every `ctx.caller` that a procedure stores.
+**Fix.** They are kept like any other claim. An `aud` that is an array is ignored, as the manual says of all arrays.
 
-**Test.** `TestARuleCanSeeATokensAudience` is expected to fail.
+**Test.** `TestARuleCanSeeATokensRegisteredClaims`.
+
+**Cost.** About 50 bytes in each of a user's calls, and those fields in `ctx.caller` and `/v1/caller`.

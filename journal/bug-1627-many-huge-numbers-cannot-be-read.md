@@ -1,6 +1,6 @@
 # Bug 1627: no call can read a value of many huge numbers
 
-State: open
+State: fixed
 
 Found by: a test of procedures from outside
 
@@ -8,6 +8,8 @@ Found by: a test of procedures from outside
 
 **Cause.** Each such number is charged for strconv's slow path: 1,500 to 2,100 steps.
 
-**Fix.** None was tried. A lower charge would let a call overrun its time, so it takes a faster parser for those numbers.
+**Fix.** The division that parsed subnormal numbers now parses all that are long, or near either end of the floats' range. One that is far beyond needs none. Each costs 48 steps, and up to 6.3 for each character after the 26th. A lower charge alone would have let a call overrun its time.
 
-**Test.** `TestACallReadsAValueOfManyHugeNumbers` is expected to fail.
+**Tests.** `TestACallReadsAValueOfManyHugeNumbers` reads a full value of each of nine kinds. `TestSlowFloatsAreParsedAsStrconvDoes` includes ties and their neighbours.
+
+**Cost.** A table of 1,424 powers of ten, about 500 KB. A short number from 1e308 up, or below 1e-307, costs 48 steps, where some cost none.

@@ -27,7 +27,7 @@ type claims struct {
 	issuer, subject    string
 	audiences          []string
 	expires, notBefore object.Millis
-	others             []object.Claim // by name
+	others             []object.Claim // all but "iss" and "sub", by name
 }
 
 // parseClaims refuses a name that occurs twice, which two parsers might read differently.
@@ -60,18 +60,16 @@ func (c *claims) set(name string, value jsontext.Value) (err error) {
 	case "aud":
 		if value.Kind() == '"' {
 			c.audiences = make([]string, 1)
-			return json.Unmarshal(value, &c.audiences[0])
+			err = json.Unmarshal(value, &c.audiences[0])
+		} else {
+			err = json.Unmarshal(value, &c.audiences)
 		}
-		return json.Unmarshal(value, &c.audiences)
 	case "exp":
 		c.expires, err = parseDate(value)
 	case "nbf":
 		c.notBefore, err = parseDate(value)
-	case "iat", "jti":
-	default:
-		return c.addOther(name, value)
 	}
-	return err
+	return cmp.Or(err, c.addOther(name, value))
 }
 
 // addOther leaves out arrays, objects and null.
