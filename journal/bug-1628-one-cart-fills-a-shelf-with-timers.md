@@ -20,4 +20,4 @@ A hold that is bought leaves its timer too. Those are bounded by the seats that 
 
 **Tests.** `TestOneCartLeavesFewTimers`, and one in each of `shop_test.star` and `allot_test.star`.
 
-**Cost.** 14 bytes in a cart for each released hold, until a hold after its time.
+**Cost.** 14 bytes in a cart for each released hold, until a hold after its time. The lab's shop for PostgreSQL keeps the same list.

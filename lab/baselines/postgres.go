@@ -135,7 +135,7 @@ func (p *primary) row(ctx context.Context, key object.Key) (version object.Versi
 		value = book
 	default:
 		c := shop.Cart{Kind: shop.KindCart}
-		err = scan("holds, orders, tickets, spent, edits, note, loan IS NOT NULL", "carts", &c.Holds, &c.Orders, &c.Tickets, &c.Spent, &c.Edits, &c.Note, &lent)
+		err = scan("holds, orders, tickets, spent, edits, note, released, loan IS NOT NULL", "carts", &c.Holds, &c.Orders, &c.Tickets, &c.Spent, &c.Edits, &c.Note, &c.Released, &lent)
 		value = c
 	}
 	if lent {

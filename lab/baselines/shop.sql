@@ -11,7 +11,7 @@
 
 -- Spare room in each page keeps updates out of the indexes.
 CREATE TABLE carts (
-    key text PRIMARY KEY, version bigint, holds jsonb, orders int, tickets int, spent bigint, edits int, note text,
+    key text PRIMARY KEY, version bigint, holds jsonb, orders int, tickets int, spent bigint, edits int, note text, released bigint[],
     loan uuid -- the operation that has taken it to another primary
 ) WITH (fillfactor = 70);
 CREATE TABLE blocks (
@@ -52,7 +52,8 @@ BEGIN
     IF guests ? cart.key THEN
         RETURN guests || jsonb_build_object(cart.key, cart);
     END IF;
-    UPDATE carts SET (version, holds, orders, tickets, spent) = (cart.version, cart.holds, cart.orders, cart.tickets, cart.spent)
+    UPDATE carts SET (version, holds, orders, tickets, spent, released) =
+        (cart.version, cart.holds, cart.orders, cart.tickets, cart.spent, cart.released)
     WHERE key = cart.key;
     RETURN guests;
 END $$;
@@ -82,6 +83,10 @@ BEGIN
     rejection := CASE WHEN total > 10 THEN 'too many seats' WHEN block.free < wanted THEN 'sold out' END;
     IF cart.holds <> '{}' AND NOT cart.holds ? block.key THEN
         IF (SELECT count(*) FROM jsonb_object_keys(cart.holds)) >= 8 THEN rejection := 'too many holds'; END IF;
+    END IF;
+    IF cart.released IS NOT NULL THEN
+        cart.released := (SELECT array_agg(due ORDER BY due) FROM unnest(cart.released) due WHERE due > args['at']::bigint);
+        IF cardinality(cart.released) >= 200 THEN rejection := 'too many released holds'; END IF;
     END IF;
     IF rejection IS NOT NULL THEN
         RETURN conclude(op, rejection, NULL, ARRAY[cart.version, block.version]);
@@ -155,6 +160,10 @@ BEGIN
         RETURN conclude(op, 'nothing held', NULL, ARRAY[cart.version, block.version]);
     END IF;
 
+    IF hold @? '$.reserves.*.until' THEN
+        cart.released := cart.released || ARRAY(SELECT jsonb_path_query(hold, '$.reserves.*.until')::bigint);
+        cart.released := (SELECT array_agg(due ORDER BY due) FROM (SELECT unnest(cart.released) ORDER BY 1 DESC LIMIT 200) latest (due));
+    END IF;
     cart.holds := cart.holds - block.key;
     cart.version := cart.version + 1;
     RETURN conclude(op, NULL, give_back(block, hold), ARRAY[cart.version, block.version + 1], save_cart(cart, guests));
