@@ -60,3 +60,21 @@ func TestOperationsThatShareAnIDWaitSideBySide(t *testing.T) {
 		}
 	}, story.Pull)
 }
+
+// Bug 1800. A read has no receipt, so a second one with the same ID and first key is no retry.
+func TestReadsThatShareAnIDAndAFirstKeyWaitSideBySide(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		id, first := s.NewID(), s.UnusedKey("frankfurt-2")
+		var txns []*story.Pending
+		for range 40 {
+			keys := []object.Key{first, s.UnusedKey("virginia-2")}
+			txns = append(txns, s.Submit("osaka-2", &object.Operation{ID: id, Keys: keys, Txn: &object.Txn{Get: []uint8{0, 1}}}))
+		}
+		s.Advance(750 * time.Millisecond) // before any is sent again
+		for i, txn := range txns {
+			if len(txn.Outcome.Got) == 0 {
+				t.Fatalf("transaction %d has not run", i)
+			}
+		}
+	}, story.Pull)
+}

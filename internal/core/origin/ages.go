@@ -17,9 +17,13 @@ const (
 type opName struct {
 	id    object.OpID
 	first object.Key
+	// reads is set for one that has no receipt. Several of one name may then be under way, and each must run.
+	reads bool
 }
 
-func nameOf(op *object.Operation) opName { return opName{op.ID, op.Keys[0]} }
+func nameOf(op *object.Operation) opName {
+	return opName{op.ID, op.Keys[0], op.Writes == 0 && op.Step == nil}
+}
 
 // ages settles the wire.Age of each attempt that leaves this proxy.
 //
@@ -49,15 +53,21 @@ func newAges() ages { return ages{byName: map[opName]keptAge{}, byID: map[object
 
 // begin returns an operation with the age that its attempt should have. A call of end must follow.
 func (a *ages) begin(op *object.Operation) *object.Operation {
-	kept, known := a.byName[nameOf(op)]
-	if !known {
-		others := a.byID[op.ID]
-		kept.began = max(cmp.Or(op.Arrived, op.ID.Time()), others.youngest+1)
-		a.byID[op.ID] = sharedID{others.operations + 1, kept.began}
+	name, others := nameOf(op), a.byID[op.ID]
+	kept, known := a.byName[name]
+	began := max(cmp.Or(op.Arrived, op.ID.Time()), others.youngest+1)
+	switch {
+	case !known:
+		kept.began = began
+		a.byID[op.ID] = sharedID{others.operations + 1, began}
+	case name.reads && kept.attempts > 0:
+		a.byID[op.ID] = sharedID{others.operations, began}
+	default:
+		began = kept.began
 	}
 	kept.attempts++
-	a.byName[nameOf(op)] = kept
-	return op.BegunAt(kept.began)
+	a.byName[name] = kept
+	return op.BegunAt(began)
 }
 
 func (a *ages) end(op *object.Operation, answered bool, now time.Duration) {
