@@ -24,6 +24,6 @@ On real processes at 5 Mbit/s:
 | 1, 2 and 4 | 51, 98 | 217, 362 | 11, 36 |
 | all | 48, 54, 60, 91 | 140, 141, 167, 193 | 6, 9, 6, 5 |
 
-**What is left.** Shelves still change leaders a few times on such links. We did not trace why.
+**What is left.** Shelves still change leaders a few times on such links. That is [bug 1914](bug-1914-a-restore-changes-leaders.md).
 
 **Cost.** A lost piece waits up to 4 s longer, and a slow follower slows a restore. At 50 Mbit/s it still takes 5 s and 112 MB.

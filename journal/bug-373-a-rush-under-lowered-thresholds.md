@@ -15,4 +15,4 @@ With either threshold as in production the seed passes, and with two others put 
 
 **Fix.** A seed that has both a rush and lowered thresholds gets the time that two waiters of each origin need for it: `rushAllowance`. It gets that only while the backlog keeps falling by ten a second. That is under one seed in a hundred. All others keep their limit.
 
-**Test.** `TestOnlyARushUnderLoweredThresholdsGetsMoreTime`.
+**Test.** `TestOnlyARushUnderLoweredThresholdsGetsMoreTime`. `TestARushUnderLoweredThresholdsEndsWithinItsAllowance` runs the seed.

@@ -11,6 +11,6 @@ If those came just before this end's upkeep, it never pinged, and never found th
 
 **Fix.** Such messages also get a ping once the last is 600 ms old. A link that keeps carrying messages has had one by then, so it sends no more packets. The case then passed 1,000 times of 1,000.
 
-**What is left.** A process that is starved for 3 s ends a silent link without having blamed it, and drops what was unconfirmed. With 32 copies on five busy cores that test mostly fails so, and did at 4e26e8ba.
+**What is left.** A process that is starved for 3 s ends a silent link without having blamed it, and drops what was unconfirmed. With 32 copies on five busy cores that test mostly fails so, and did at 4e26e8ba. That is [bug 1912](bug-1912-a-starved-proxy-drops-messages.md).
 
 **Test.** `TestPongsDoNotPutOffThePingForUnconfirmedFrames`.

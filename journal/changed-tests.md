@@ -577,4 +577,21 @@ Nobody but their author has judged these yet.
 | `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` | It demanded 70% where its own costs allow 58% at most. `TestInASurgeADoorWorksAndRefusesTheRestQuickly` has the same doorway, costs and limit on refusals. It demands 54% at five times, and 70% at two and three times. All three are expected to fail, and [a changed door passes them](bug-1012-overload-outlasts-its-cause.md) |
 | `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | It is back beside its successors, as the expected failure of [bug 1902](bug-1902-a-new-watch-ends-a-stream-of-absent-keys.md) |
 | `TestBadCodeIsRevertedAndLaterChangesStay` | Three steps demanded [bug 1900](bug-1900-a-revert-splits-an-operation.md), and now say `--split`. A new one demands that the default changes nothing |
+| `TestABackloggedHolderKeepsItsObjectsAndStaysReady` | Its flood is a function now, with the same messages and times |
+
+What the earlier sections list as weaker:
+
+| What was lacking | Now |
+|---|---|
+| A restore into a cluster that was raised | `TestTheLastReleasesClusterTakesARestoreOnceItIsRaised`, from each release |
+| A leaving proxy in a recovery of the atlas, after version 1 | `TestTheAtlasIsRecoveredWhileOneOfItsLastVotersIsLeaving` |
+| `TestTheOnlyProxyThatIsUp…` after version 1 | Still lacking. A counterpart with five leavers could not recover its atlas: leavers do not count on the roll |
+| The seed of bug 373 | It runs again, and passes with `rushAllowance`. The allowance stays |
+| That low priority gives way outside a rush | The expected failure of [bug 1908](bug-1908-low-priority-gives-way-late.md) |
+| Floods of new connections on four cores | `TestNewConnectionsGetTwoCoresOfFour` |
+| The expected failures of bugs 43, 51 and 191 | The first must pass ([bug 1308](bug-1308-a-first-write-to-a-stranded-shelf-is-unknown.md)). The others are back, for bugs [1302](bug-1302-a-first-request-overruns-its-timeout.md) and [1301](bug-1301-copied-hellos-shut-newcomers-out.md) |
+| The wait that `confirmForLostWitnesses` hides | The expected failure of [bug 1305](bug-1305-restarted-voters-wait-for-an-unrelated-proxy.md). Random seeds still cannot see a needless wait |
+| Those of bugs 224 and 161, and the lab's 2 s for `ctx.now` | Unchanged. They follow bounds that the guarantees state |
+| Those of bugs 342 and 862, and the collector's test | Unchanged. A pair that no single detour joins is [bug 1913](bug-1913-two-detours-in-a-row.md) |
+| Porcupine, and rushes amid a split, a drain or wrong clocks | Still lacking in the audit |
 | `TestRegionLossThenOneRestartCanBeRecovered` | Since [bug 1551](bug-1551-one-restart-without-a-fourth-voter.md) it runs at two versions. At version 3 the lost proxies are removed after the restart | as strict at version 2, but version 3 had lost the first order of events. That is back, and demands that nothing stops. The other cases now also demand that the atlas had stopped. Judged by the author of those two additions |

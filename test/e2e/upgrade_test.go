@@ -68,6 +68,22 @@ func TestUpgradeUnderLoadAndBackFailsNoOperation(t *testing.T) {
 	u.play(t, func() {})
 }
 
+func TestTheLastReleasesClusterTakesARestoreOnceItIsRaised(t *testing.T) {
+	old, current := needsRelease(t), releaseOf(t, binary)
+	c := old.found(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
+	admin := c.admin()
+	for _, p := range c.Processes() {
+		check(t, p.Terminate(within(t)))
+		p.Argv[0] = current.program
+		check(t, p.Start())
+		c.settle()
+	}
+	admin.types(fmt.Sprint("raise-version ", current.Newest), 0, fmt.Sprintf("The cluster is at version %d.", current.Newest))
+	admin.types("restore "+writeFile(t, "items.jsonl", `{"key":"seat","value":"sold"}`), 0, "are restored")
+	admin.types("get seat", 0, `"sold"`)
+	admin.types("put seat 1", 0, "")
+}
+
 // play follows docs/operations.md, with faults on the way. It calls atTheEnd while the upgraded cluster still runs.
 func (u *upgrade) play(t *testing.T, atTheEnd func()) {
 	if u.new.Newest <= u.old.Newest {

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -30,6 +31,18 @@ func tire(s *story.Stage, name string, length time.Duration) {
 	}
 }
 
+// floodWithReads sends a holder more than its rounds can take, for 600 ms. They are numbered from lastID on.
+func floodWithReads(s *story.Stage, from, holder *sim.Machine, key object.Key, lastID *uint64) {
+	for range 600 {
+		for range 25 {
+			*lastID++
+			route := wire.Route{Key: key, Hot: true, Hops: 1, Serial: *lastID}
+			s.Inject(from, holder, &wire.Read{Route: route, ReplyTo: wire.ReplyTo{Proxy: from.ID(), RequestID: *lastID}})
+		}
+		s.Advance(time.Millisecond)
+	}
+}
+
 func TestABackloggedHolderKeepsItsObjectsAndStaysReady(t *testing.T) {
 	s := toiling(t)
 	key, holder, id := s.Create("osaka-2"), s.Machine("osaka-2"), uint64(0)
@@ -40,13 +53,7 @@ func TestABackloggedHolderKeepsItsObjectsAndStaysReady(t *testing.T) {
 			s.Advance(20 * time.Millisecond)
 		}
 	}
-	for range 600 { // more than its rounds can take
-		for range 25 {
-			id++
-			s.Inject(buyer, holder, &wire.Read{Route: wire.Route{Key: key, Hot: true, Hops: 1, Serial: id}, ReplyTo: wire.ReplyTo{Proxy: buyer.ID(), RequestID: id}})
-		}
-		s.Advance(time.Millisecond)
-	}
+	floodWithReads(s, buyer, holder, key, &id)
 	use(8 * time.Second)
 	if stats := holder.Core().Stats(); s.Holder(key) != holder || !stats.Full || !stats.Ready {
 		t.Errorf("%v holds the object; full is %t, and the obstacle %q", s.Holder(key), stats.Full, stats.Reason)
@@ -153,5 +160,28 @@ func readFromAFullHolder(s *story.Stage, refusesNear bool) {
 	reportFull(s, "osaka-2")
 	if far, near := read("tokyo-1", 1500*time.Millisecond), read("osaka-1", 1500*time.Millisecond); far > 0 || near > 0 != refusesNear {
 		s.T.Errorf("%d reads were refused in another region, and %d in the holder's", far, near)
+	}
+}
+
+func TestShortFloodsOfOneObjectKeepNoOtherFromMigrating(t *testing.T) {
+	if knownbug.Fails(t, 1911, `is still in osaka`) {
+		return
+	}
+	s := toiling(t)
+	hot, other, holder, id := s.Create("osaka-2"), s.Create("osaka-2"), s.Machine("osaka-2"), uint64(0)
+	buyer := s.Machines()[len(s.Machines())-1]
+	use := func(region string, length time.Duration) {
+		for i := range int(length / (20 * time.Millisecond)) {
+			s.Submit(s.In(region)[i%3].Name, s.WriteOp(other, "1"))
+			s.Advance(20 * time.Millisecond)
+		}
+	}
+	use("osaka", 2*time.Second)
+	for range 3 { // without the floods, one round is enough
+		floodWithReads(s, buyer, holder, hot, &id)
+		use(buyer.Region, 8*time.Second)
+	}
+	if region := s.Holder(other).Region; region != buyer.Region {
+		t.Errorf("an object that only %s uses is still in %s", buyer.Region, region)
 	}
 }

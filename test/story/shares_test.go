@@ -1,12 +1,14 @@
 package story_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -99,6 +101,41 @@ func TestReadsThatWaitForOneShelfKeepNoBuyerFromAnother(t *testing.T) {
 		s.Expect("osaka-3", bought, "0")
 		if a := s.Do(origin, s.Call("shop", "buy", []object.Key{bought}, nil, nil)); a.Outcome.Status != object.Succeeded {
 			t.Errorf("the buyer got %s: %s", story.Describe(a.Outcome), a.Outcome.Detail)
+		}
+	})
+}
+
+func TestAWatchsReadsHaveNoHighPriority(t *testing.T) {
+	if knownbug.Fails(t, 1909, `were sent as high`) {
+		return
+	}
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		reads := story.Watch(s, func(m story.Sent[*wire.Read]) bool { return m.Message.Route.Priority == object.High })
+		w := s.Machine("osaka-1").Watch(key)
+		s.Await("a first state", func() bool { return w.Shows(key, "0") })
+		if reads.Any() {
+			t.Errorf("%d reads were sent as high", len(reads.Seen))
+		}
+	})
+}
+
+func TestAUsersFollowUpCountsAsAUsers(t *testing.T) {
+	if knownbug.Fails(t, 1910, `counts as a service's`) {
+		return
+	}
+	story.Run(t, func(s *story.Stage) {
+		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
+		s.Deploy("osaka-1", "holds", expirySource+fmt.Sprintf("allow_call('hold', write = [%q])\n", cart))
+		wants := story.Watch(s, func(m story.Sent[*wire.Want]) bool { return m.Message.Route.Key == block })
+		requests := story.Watch(s, func(m story.Sent[*wire.OpRequest]) bool { return m.Message.Op.RunsFollowUp() })
+		hold := s.Call("holds", "hold", []object.Key{cart}, nil, fmt.Appendf(nil, "%q", block))
+		hold.Caller, hold.User = 7, &object.User{Subject: "ann"}
+		s.Succeeded(s.Do("frankfurt-2", hold))
+		s.Advance(3 * time.Second)
+		s.Expect("osaka-2", block, "1")
+		if wants.Any() && wants.Seen[0].Message.User == 0 || requests.Any() && requests.Seen[0].Message.Op.UserCaller() == 0 {
+			t.Error("her expiry's use of the block counts as a service's")
 		}
 	})
 }

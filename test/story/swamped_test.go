@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -199,5 +200,30 @@ func TestASwampedShelfLeavesAVisitorsLateExpiryToItsHome(t *testing.T) {
 		lost.End()
 		s.Advance(4 * time.Second)
 		s.Expect(shopper, s.block, "2")
+	})
+}
+
+// The home's attempts are lost, as if the cart went from one sale to another and never came there.
+func TestATimerThatOnlyASwampedShelfCanStartIsPrompt(t *testing.T) {
+	if knownbug.Fails(t, 1907, `it runs \S+ late`) {
+		return
+	}
+	runSwamped(t, func(s *swamped) {
+		s.hold()
+		due := s.Now() + time.Second
+		story.Intercept(s.Stage, func(l story.Sent[*wire.OpRequest]) bool {
+			return l.Message.Op.RunsFollowUp() && s.MachineOf(l.Message.ReplyTo.Proxy).Name != venue
+		})
+		visit := func() (block string) {
+			op := &object.Operation{ID: s.NewID(), Keys: []object.Key{s.cart, s.block}, Txn: &object.Txn{}}
+			s.Succeeded(s.Do(shopper, op))
+			return string(s.Succeeded(s.Get(venue, s.block)).Outcome.Got[0].JSON)
+		}
+		for s.Now() < due+20*time.Second && visit() == "0" {
+			s.Advance(200 * time.Millisecond)
+		}
+		if late := s.Now() - due; late > 5*time.Second {
+			t.Errorf("it runs %v late", late)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // Each message is sent only once, and into the broken link.
@@ -177,5 +179,62 @@ func TestPongsDoNotPutOffThePingForUnconfirmedFrames(t *testing.T) {
 	c.heard, c.spoke, c.wrote, c.used = now, now, now, now
 	if l.tend(c, now); !c.pingDue {
 		t.Error("nothing would show that the frames are lost")
+	}
+}
+
+// A starved proxy blames no link, so its upkeep is the first to find that the relay is silent.
+func TestWhatASilentRelayHasNotConfirmedOutlastsItsLink(t *testing.T) {
+	if knownbug.Fails(t, 1912, `the message is lost`) {
+		return
+	}
+	table := newTable(nil, 3, 4)
+	l := &Links{base: table.base, table: table, sender: &sender{base: table.base, table: table, output: &tape{}}}
+	relay := table.peer(3)
+	table.regions[1].relay = relay
+	end, other := net.Pipe()
+	defer other.Close()
+	relay.conn.socket = &socket{Conn: end}
+	l.Send(5, &replica.Message{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sender.ping(relay.conn, l.now())
+	l.sender.flush()
+	if l.tend(relay.conn, l.now()+2*deadAfter); relay.conn != nil {
+		t.Fatal("the link has not ended")
+	}
+	if l.sender.flush(); len(table.peer(4).conn.unconfirmed.frames) == 0 && len(l.sender.parked.frames) == 0 {
+		t.Error("the message is lost, though another relay is up")
+	}
+}
+
+// Each of four regions reaches only those beside it.
+func TestMessagesGoAlongAChainOfRegions(t *testing.T) {
+	if knownbug.Fails(t, 1913, `the ends stay apart`) {
+		return
+	}
+	c, silent := planCluster(t, "a", "b", "c", "d"), must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	for i, n := range c.nodes {
+		a := c.atlas.Edit()
+		a.Version = c.atlas.Version
+		for j, to := range c.nodes {
+			if max(i-j, j-i) > 1 {
+				a.Proxy(to.id).Addr = silent.Addr().String()
+			}
+		}
+		c.start(n, a)
+	}
+	first, last := c.nodes[0], c.nodes[3]
+	c.reach(first, c.nodes[2], 1)
+	c.reach(c.nodes[1], last, 1)
+	eventually(t, "it arrives, or every region has been tried", func() bool {
+		first.tell(last, 1)
+		first.mu.Lock()
+		misses := first.table.peer(last.id).detour.misses
+		first.mu.Unlock()
+		return last.has(first, 1) || misses > 2+wideSearches
+	})
+	if !last.has(first, 1) {
+		t.Error("the ends stay apart")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // visitors numbers the requests that come to a doorway, and notes what each is told.
@@ -102,6 +103,16 @@ func TestALowerPrioritysQuotaShrinksFirst(t *testing.T) {
 		if higher, got := v.quota(lower-1, 100, doorRules[lower-1].longestPoll), v.quota(lower, 0, 0); higher != PerPoll || got != fewestPerPoll {
 			t.Errorf("%d of %v start beside %d of %v", got, lower, higher, lower-1)
 		}
+	}
+}
+
+func TestLowPriorityGivesWayToNormalOutsideARush(t *testing.T) {
+	if knownbug.Fails(t, 1908, `of low start beside \d+ of normal`) {
+		return
+	}
+	v := &visitors{t: t, now: time.Hour}
+	if normal, low := v.quota(object.Normal, 100, doorRules[object.Normal].longestPoll), v.quota(object.Low, 0, 0); normal != PerPoll || low != fewestPerPoll {
+		t.Errorf("%d of low start beside %d of normal", low, normal)
 	}
 }
 

@@ -1,0 +1,13 @@
+# Bug 1912: a proxy that is starved for 3 s drops the messages of its silent links
+
+State: open
+
+Found by: the fixing of [bug 900](bug-900-pongs-hid-a-one-way-cut.md)
+
+**How it shows.** `TestMessagesGoAroundABrokenPair` sends each message once. Its process was stopped for 3.5 s, at nine moments, and 41 of the 108 cases then failed. That is also why it fails on starved cores. The core sends such messages again, so this costs only time.
+
+**Cause.** A starved proxy blames no link, so it sends nothing another way. Its next upkeep ends the link, and the unconfirmed frames go with it.
+
+**What a fix needs.** The other end may hang up first, or connect anew. So every lost link would have to hand its frames on, also to a peer that has restarted. That has not been tried.
+
+**Test.** `TestWhatASilentRelayHasNotConfirmedOutlastsItsLink` is expected to fail.
