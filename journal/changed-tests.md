@@ -595,3 +595,6 @@ What the earlier sections list as weaker:
 | Those of bugs 342 and 862, and the collector's test | Unchanged. A pair that no single detour joins is [bug 1913](bug-1913-two-detours-in-a-row.md) |
 | Porcupine, and rushes amid a split, a drain or wrong clocks | Still lacking in the audit |
 | `TestRegionLossThenOneRestartCanBeRecovered` | Since [bug 1551](bug-1551-one-restart-without-a-fourth-voter.md) it runs at two versions. At version 3 the lost proxies are removed after the restart | as strict at version 2, but version 3 had lost the first order of events. That is back, and demands that nothing stops. The other cases now also demand that the atlas had stopped. Judged by the author of those two additions |
+| `TestNothingIsAnsweredBeforeItCommits` | Its read waits for a pause in the holder's messages, and has the same 25 ms. Just after one, a read's heartbeat keeps a gap by design, and the fix of [bug 1720](bug-1720-a-move-has-no-witness-of-its-giver.md) had shifted the phase |
+| `TestARestoreSendsAShelfNoMoreThanItsWindow` | It restores through a proxy that is not the holder. One time in six the random one was, and no piece crossed a link |
+| `TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks` | It is still expected to fail. A write that ends as unknown now counts as its symptom, like one that waits |

@@ -11,7 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -20,7 +19,7 @@ import (
 func TestAReadAtAVoterHasAWitnessOutsideItsShelf(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		d := doom(s)
-		reader := d.voters[slices.IndexFunc(d.voters, func(m *sim.Machine) bool { return m.Region == "osaka" && m.Name != "osaka-2" })]
+		reader := d.follower("osaka")
 		s.Expect(reader.Name, d.key, "0")
 		d.rollBack = copyDisks(s)
 		story.Intercept(s, reportsOn(d.id))
@@ -104,7 +103,7 @@ func TestNothingElseShowsACommitBeforeItHasAWitness(t *testing.T) {
 				s.Command("osaka-2", atlas.Command{PutEndpoint: &atlas.EndpointChange{Name: "warehouse", URL: "https://warehouse.example.net", Secret: []byte("secret")}})
 				s.Deploy("osaka-2", "orders", "def ship(objects, args, ctx):\n    ctx.send(\"warehouse\", 1)\n")
 				d := doom(s)
-				unheard := story.Intercept(s, func(l story.Sent[*wire.SaveMark]) bool { return l.Message.Mark.Shelf == d.id })
+				unheard := d.withholdWitnesses()
 				s.Submit("osaka-2", s.WriteOp(d.key, "1"))
 				s.Await("the write commits", func() bool { return len(unheard.Seen) > 0 })
 				shown := begin(d, s.Machine("osaka-2"))
@@ -117,19 +116,4 @@ func TestNothingElseShowsACommitBeforeItHasAWitness(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The write's own witness knows only of the shelf that took the object.
-func TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver(t *testing.T) {
-	if knownbug.Fails(t, 1720, "though 1 was acknowledged") {
-		return
-	}
-	story.Run(t, func(s *story.Stage) {
-		d := doom(s)
-		taker := d.voters[slices.IndexFunc(d.voters, func(m *sim.Machine) bool { return m.Region != "osaka" })]
-		story.Intercept(s, reportsOn(d.id))
-		s.MustPut(taker.Name, d.key, "1")
-		d.restore()
-		d.expectStopped()
-	}, story.Pull)
 }

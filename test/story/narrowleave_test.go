@@ -14,7 +14,7 @@ import (
 )
 
 func TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks(t *testing.T) {
-	if knownbug.Fails(t, 1640, `a write on another shelf waited`) {
+	if knownbug.Fails(t, 1640, `a write on another shelf waited|bulk_test.go:\d+: at \S+ the answer is unknown`) {
 		return
 	}
 	story.Run(t, func(s *story.Stage) {

@@ -17,6 +17,11 @@ func (d doomedShelf) outsiders() []*sim.Machine {
 	return slices.DeleteFunc(slices.Clone(d.Machines()), func(m *sim.Machine) bool { return slices.Contains(d.voters, m) })
 }
 
+// follower finds a voter of a region, other than the holder.
+func (d doomedShelf) follower(region string) *sim.Machine {
+	return d.voters[slices.IndexFunc(d.voters, func(m *sim.Machine) bool { return m.Region == region && m.Name != "osaka-2" })]
+}
+
 // cutPowerAndRestore leaves no time for gossip.
 func (d doomedShelf) cutPowerAndRestore() {
 	for _, m := range d.outsiders() {

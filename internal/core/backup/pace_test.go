@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/flow"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -31,7 +32,9 @@ func TestARestoreSendsAShelfNoMoreThanItsWindow(t *testing.T) {
 		return false
 	})
 	unconfirmed := story.Intercept(s, func(story.Sent[*wire.RestoreResponse]) bool { return true })
-	r := s.StartRestore(b)
+	r, view := s.StartRestore(b), atlas.NewView(s.Atlas())
+	holder := view.Shelf(view.BucketShelf(object.BucketID{})).Home
+	r.Via = s.MachineOf(holder%object.ProxyID(len(s.Machines())) + 1) // the holder's own pieces would cross no link
 	s.Await("the first piece", func() bool { return len(sent) > 0 })
 	if s.Advance(1500 * time.Millisecond); len(sent) != 1 {
 		t.Errorf("%d objects have left, and none is confirmed", len(sent))

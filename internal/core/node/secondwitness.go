@@ -146,10 +146,15 @@ func (s *secondWitness) onSaved(m *wire.MarkSaved) {
 }
 
 func (s *secondWitness) releaseUpTo(u *unwitnessed, mark object.Mark) {
-	for len(u.held) > 0 && u.held[0].mark.Compare(mark) <= 0 {
-		next := u.held[0]
-		u.held[0] = heldNews{}
-		u.held = u.held[1:]
+	var due []heldNews
+	u.held = slices.DeleteFunc(u.held, func(news heldNews) bool {
+		covered := news.mark.Compare(mark) <= 0
+		if covered {
+			due = append(due, news)
+		}
+		return covered
+	})
+	for _, next := range due {
 		s.count--
 		s.bytes -= next.size
 		next.release()

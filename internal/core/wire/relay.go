@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -10,6 +11,12 @@ import (
 // NewRelay returns a relay whose message is encoded only when the relay is, and so not on the core's thread.
 // The message counts as sent, and must not change.
 func NewRelay(from, to object.ProxyID, m Message) Relay { return Relay{From: from, To: to, opened: m} }
+
+// CarriesParcel is much cheaper than Open.
+func (r *Relay) CarriesParcel() bool {
+	_, parcel := r.opened.(*Parcel)
+	return parcel || len(r.Message) > 0 && r.Message[0] == kindOf[reflect.TypeFor[*Parcel]()]
+}
 
 // withRelayed returns m, or a copy in which the messages of its relays are encoded. It overwrites scratch.
 func withRelayed(m Message, scratch []byte) Message {
