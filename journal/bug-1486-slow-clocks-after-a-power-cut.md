@@ -6,9 +6,17 @@ Found by: a review of the fix of [bug 1406](bug-1406-slow-clocks-after-a-stop.md
 
 **How it shows.** Most clocks are slow. A start from a time, and so `revert --since`, misses a change that was made after that time, with no gap.
 
-**Cause.** The date is the latest time that has surely come. That lacks the time for which the machines were off, and stands still across the versions of the atlas that are made under slow clocks.
+**Cause.** The date is the latest time that has surely come. That lacks the time for which the machines were off, and stood still across the versions of the atlas that are made under slow clocks.
 A keeper that lacks records, and has no horizon for them, dates one in the same way.
 
-**Why it is open.** After a power cut no proxy can know the right date. Where clocks are seen to be slow, a record could say that its date is only the earliest possible, so that a revert refuses. That changes the log's entries and the records, and was not built.
+**What is fixed.** The second cause needed no power cut: clocks step back, a deploy follows some minutes later, and the dates go back to the step.
+A proxy now counts on when a version leaves that time as it was (`Env.Adopt`), and so does its file `uptime`. That holds until the slow clocks reach the time of their step, and are believed.
 
-**Test.** `TestSlowClocksAfterAPowerCutMisdateNoChange` is expected to fail.
+**What no design can mend.** The expected failure has an outage of 120 s and clocks that are 30 s slow. It was played beside an outage of 90 s with right clocks, both with IDs by the cluster's time.
+At the end the two had the same version of the atlas, the same `Past`, and clocks within 0.1 s, though the true times were 30 s apart. Only the first lost its change. Nothing within the cluster tells the two apart.
+The date in an ID could, if the client's own clock made it, but Fletch's clients use the cluster's, and a caller must not move a change's date.
+
+**Why it is open.** If the clocks are slower than the outage was long, the proxies can see that they are wrong, though not by how much. So can a holder that has joined or booted since a step.
+The atlas could keep the span of such dates, and a start within it get a gap. That has not been built.
+
+**Test.** `TestAVersionOfTheAtlasUnderSlowClocksMisdatesNoChange` and `TestAnAtlasWhoseTimeStandsStillLosesNoneForTheNextRun` pass. `TestSlowClocksAfterAPowerCutMisdateNoChange` is expected to fail.

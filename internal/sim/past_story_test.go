@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/knownbug"
@@ -47,6 +48,23 @@ func startWithSlowClocks(t *testing.T, stayedUp bool) {
 	}
 	s.settle()
 	since, op := s.moment(), s.Write(map[object.Key]string{s.key: "1"})
+	answer := await(s.Cluster, func(done func(node.Answer)) { s.Machine("seoul-1").Submit(op, Timeout, done) })
+	s.require(answer.Outcome.Status == object.Succeeded, "a write gets %+v", answer.Outcome)
+	s.Advance(time.Second)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 1)
+}
+
+func TestAVersionOfTheAtlasUnderSlowClocksMisdatesNoChange(t *testing.T) {
+	s := newFeedStory(t, time.Hour, roomyFeed)
+	for _, m := range s.machines {
+		m.SetWallError(-time.Hour)
+	}
+	s.Advance(2 * time.Minute)
+	since := s.moment()
+	s.require(s.Command("seoul-1", atlas.Command{Erase: &atlas.Erasure{Key: "other", Through: 1}}).Status == object.Succeeded, "the atlas does not change")
+	s.Advance(time.Second)
+	op := s.Write(map[object.Key]string{s.key: "1"})
+	op.ID = object.NewOpID(s.Wall()-object.Millis(time.Hour.Milliseconds()), 1, 2) // by the cluster's time
 	answer := await(s.Cluster, func(done func(node.Answer)) { s.Machine("seoul-1").Submit(op, Timeout, done) })
 	s.require(answer.Outcome.Status == object.Succeeded, "a write gets %+v", answer.Outcome)
 	s.Advance(time.Second)

@@ -19,6 +19,8 @@ type uptime struct {
 	saved uptimeMark
 	// atStart is a time that had come when this run began, or 0. An atlas with an earlier one has yet to count the stop.
 	atStart object.Millis
+	// noted is the time of the last atlas. It stands still while most clocks are slow.
+	noted object.Millis
 }
 
 type uptimeMark struct {
@@ -48,7 +50,9 @@ func readUptime(path, boot string, mono time.Duration) *uptime {
 func (u *uptime) note(a *atlas.Atlas, mono time.Duration) {
 	mark := uptimeMark{u.saved.Boot, a.Past - object.Millis(mono.Milliseconds())}
 	off := mark.PastAtBoot - u.saved.PastAtBoot
-	if len(a.Shelves) == 0 || a.Past <= u.atStart || max(off, -off) <= uptimeSlack {
+	stands := a.Past == u.noted && u.saved.PastAtBoot != 0
+	u.noted = a.Past
+	if len(a.Shelves) == 0 || a.Past <= u.atStart || stands || max(off, -off) <= uptimeSlack {
 		return
 	}
 	if err := statefile.Write(u.path, mark); err == nil { // or the next atlas tries again

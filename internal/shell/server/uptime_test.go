@@ -39,3 +39,11 @@ func TestAStopBeforeAnyNewAtlasIsCounted(t *testing.T) {
 		t.Errorf("a minute after %d, the time has come to %d", a.Past, got)
 	}
 }
+
+func TestAnAtlasWhoseTimeStandsStillLosesNoneForTheNextRun(t *testing.T) {
+	path, a := filepath.Join(t.TempDir(), uptimeFile), &atlas.Atlas{Past: 1e12, Shelves: make([]atlas.Shelf, 1)}
+	startUptime(path, "boot", a, time.Minute).note(a, 2*time.Minute)
+	if got := readUptime(path, "boot", 3*time.Minute).atStart; got != a.Past+120_000 {
+		t.Errorf("two minutes after %d, the time has come to %d", a.Past, got)
+	}
+}
