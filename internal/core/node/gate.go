@@ -30,6 +30,8 @@ type gate struct {
 	clocks      *clockSync
 	prover      *prover
 	revocations *revocations
+	// afterSave is that of the witness.
+	afterSave func(*wire.Answer, func(*wire.Answer))
 	// lossIn is the first version that this proxy has had with all the losses that it knows of, or 0.
 	lossIn atlas.Version
 }
@@ -119,7 +121,16 @@ func (r clientAttempt) failure(withheld *wire.Answer, why string) *wire.Answer {
 }
 
 // passState is the gate for a watch's read, which is dated by this proxy. A state that is withheld counts as a lost message.
+// Like an answer, it first waits for its mark to reach the disk, since this proxy may be the commit's only witness.
 func (g *gate) passState(m *wire.WatchAnswer, take func(*wire.WatchAnswer)) {
+	g.afterSave(&wire.Answer{Mark: m.Mark, Outcome: object.Outcome{Result: m.State.Value}}, func(saved *wire.Answer) {
+		if saved != nil {
+			g.passSavedState(m, take)
+		}
+	})
+}
+
+func (g *gate) passSavedState(m *wire.WatchAnswer, take func(*wire.WatchAnswer)) {
 	switch {
 	case !g.revocations.hear(m.Revoked) || g.env.View.IsLost(m.Mark.Shelf):
 	case g.covers(g.clocks.latest(), m.Permitted):
