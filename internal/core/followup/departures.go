@@ -23,8 +23,10 @@ const (
 // departures has the calls that have lately left a shelf, oldest first. Shelves answer a listing at different moments,
 // so a call could move from one that has yet to answer to one that has. The former therefore still lists it.
 type departures struct {
-	calls []departure
-	bytes int
+	// others makes it have the messages and the failed calls instead, which only a bulk drop needs.
+	others bool
+	calls  []departure
+	bytes  int
 	// crowdedOut has, by keyDigest, when the last call left for which there was no more room. Such a key's listing gets no answer.
 	crowdedOut map[uint16]time.Duration
 	renewedAt  time.Duration
@@ -39,7 +41,7 @@ type departure struct {
 }
 
 func (d *departures) add(carrier object.Key, f *object.FollowUp, now time.Duration) {
-	if f.Call != nil && !f.Progress.Failed {
+	if pendingCall := f.Call != nil && !f.Progress.Failed; pendingCall != d.others {
 		d.calls = append(d.calls, departure{wire.Carried{Carrier: carrier, FollowUp: f}, now, f.Size()})
 		d.bytes += f.Size()
 		d.prune(now)
@@ -48,12 +50,24 @@ func (d *departures) add(carrier object.Key, f *object.FollowUp, now time.Durati
 
 func (d *departures) prune(now time.Duration) {
 	for len(d.calls) > 0 && (d.bytes > departedBytes || now-d.calls[0].at > departedFor) {
-		if now-d.calls[0].at <= departedFor {
+		if now-d.calls[0].at <= departedFor && !d.others {
 			d.crowdOut(&d.calls[0])
 		}
 		d.bytes -= d.calls[0].bytes
 		d.calls[0], d.calls = departure{}, d.calls[1:]
 	}
+}
+
+// forget takes the IDs of follow-ups, each with whether it had failed, that are known to be in that state no more.
+func (d *departures) forget(settled map[object.OpID]bool) {
+	d.calls = slices.DeleteFunc(d.calls, func(c departure) bool {
+		failed, found := settled[c.FollowUp.ID]
+		gone := found && failed == c.FollowUp.Progress.Failed
+		if gone {
+			d.bytes -= c.bytes
+		}
+		return gone
+	})
 }
 
 func (d *departures) crowdOut(c *departure) {

@@ -2,6 +2,7 @@ package followup
 
 import (
 	"github.com/halden-market/fletch/internal/core/custody"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
@@ -12,15 +13,46 @@ const (
 )
 
 // drop removes the follow-ups that a request names, and answers with the next that it could name.
-// One whose carrier has left, or whose state has changed, is passed over.
+// One whose state has changed is passed over, and one whose carrier has left is chased.
 func (s *Schedule) drop(request *wire.DropRequest) {
-	response := &wire.DropResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID}
+	if s.chasing && len(request.IDs) > 0 { // it is probably a copy, and otherwise it is sent again
+		return
+	}
+	response := &wire.DropResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID, Through: request.After}
+	here := make(map[object.OpID]bool, len(request.IDs)) // for each that is named
 	for _, id := range request.IDs {
-		if e := s.index.find(withID(id, request.Choice.State)); e != nil && s.keepsItsState(e) {
+		e := s.index.find(withID(id, request.Choice.State))
+		drops := e != nil && s.keepsItsState(e)
+		if drops {
 			s.keeper.Finish(e.carrier, id)
 			response.Dropped++
 		}
+		here[id] = here[id] || drops
 	}
+	var chased []wire.Carried
+	var unnamed []object.OpID
+	for _, c := range s.chosenAway(request.Choice) {
+		if dropped, named := here[c.FollowUp.ID]; !named {
+			unnamed = append(unnamed, c.FollowUp.ID)
+		} else if !dropped {
+			chased = append(chased, c)
+		}
+	}
+	s.listChosen(request, response)
+	response.More = response.More || len(unnamed) > s.env.Scale.Of(dropStep)
+	response.Next = append(response.Next, unnamed[:min(len(unnamed), s.env.Scale.Of(dropStep))]...)
+	s.chasing = s.chasing || len(chased) > 0
+	// A new entry, even an empty one, shows that no other leader has follow-ups that this one lacks.
+	s.leader.OnCommit(custody.NewEntry, func() {
+		s.chase(chased, response, func() {
+			s.chasing = s.chasing && len(chased) == 0
+			s.env.Send(request.ReplyTo.Proxy, response)
+		})
+	})
+}
+
+// listChosen adds the next of a request's follow-ups that are here to its response.
+func (s *Schedule) listChosen(request *wire.DropRequest, response *wire.DropResponse) {
 	searched := 0
 	for e := range s.inState(request.Choice.State, request.After) {
 		if searched == s.env.Scale.Of(searchStep) || len(response.Next) == s.env.Scale.Of(dropStep) {
@@ -33,8 +65,6 @@ func (s *Schedule) drop(request *wire.DropRequest) {
 			response.Next = append(response.Next, e.ID)
 		}
 	}
-	// A new entry, even an empty one, shows that no other leader has follow-ups that this one lacks.
-	s.leader.OnCommit(custody.NewEntry, func() { s.env.Send(request.ReplyTo.Proxy, response) })
 }
 
 // keepsItsState reports whether the draft still has a follow-up, as failed or as pending as the index does.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -63,5 +64,65 @@ func TestAListingOfAKeysCallsHasOneThatArrivesAfterALongWay(t *testing.T) {
 			parcel.End()
 			s.Finish(write)
 		})
+	})
+}
+
+// dropAround drops the pending follow-ups, and does something before the key's first shelf takes its first or its second step.
+func dropAround(s *story.Stage, second bool, meanwhile func()) node.Dropped {
+	late := story.Intercept(s, func(m story.Sent[*wire.DropRequest]) bool {
+		return m.Message.To == s.Shelf("osaka-2") && len(m.Message.IDs) > 0 == second
+	})
+	var dropped *node.Dropped
+	s.Machine("tokyo-1").DropFollowUps(node.FollowUpChoice{State: wire.Pending}, sim.Timeout, func(d node.Dropped) { dropped = &d })
+	s.Advance(400 * time.Millisecond)
+	meanwhile()
+	late.End()
+	s.Await("the drop", func() bool { return dropped != nil })
+	return *dropped
+}
+
+func TestABulkDropTakesThoseThatMoveMeanwhile(t *testing.T) {
+	for name, second := range map[string]bool{"before they are listed": false, "once they are listed": true} {
+		t.Run(name, func(t *testing.T) {
+			withTimer(t, func(s *story.Stage, key object.Key) {
+				stage{s}.hangEndpoints()
+				s.Succeeded(s.Do("osaka-2", stage{s}.tell(key, "gone")))
+				if dropped := dropAround(s, second, func() { s.MustPut("seoul-2", key, "1") }); dropped.Count != 2 || dropped.Unfinished != nil {
+					t.Errorf("the answer is %+v", dropped)
+				}
+				stage{s}.expectCounts(wire.FollowUpCounts{})
+			})
+		})
+	}
+}
+
+func TestABulkDropAdmitsThatOneIsBetweenShelves(t *testing.T) {
+	withTimer(t, func(s *story.Stage, key object.Key) {
+		parcel := story.Intercept(s, story.Carries(key))
+		write := s.Insist("seoul-2", s.WriteOp(key, "1"))
+		s.Await("the parcel", parcel.Any)
+		if dropped := s.DropFollowUps("tokyo-1", node.FollowUpChoice{State: wire.Pending}); dropped.Count == 0 && len(dropped.Unfinished) == 0 {
+			t.Error("the answer shows no sign of the call")
+		}
+		parcel.End()
+		s.Finish(write)
+	})
+}
+
+func TestABulkDropOfFailedOnesSparesOneThatHasMovedAndBeenRetried(t *testing.T) {
+	withTimer(t, func(s *story.Stage, key object.Key) {
+		jobs := stage{s}
+		jobs.receive(followup.Result{Error: "gone", Final: true}, time.Millisecond)
+		s.Succeeded(s.Do("osaka-2", jobs.tell(key, "gone")))
+		s.Advance(time.Second)
+		jobs.hangEndpoints()
+		s.MustPut("seoul-2", key, "1")
+		s.Advance(time.Second)
+		s.Step(s.Machine("seoul-2"), jobs.list(wire.Failed).Found[0], object.RetryFollowUp, func(node.Answer) {})
+		s.Advance(time.Second)
+		if dropped := s.DropFollowUps("tokyo-1", node.FollowUpChoice{State: wire.Failed}); dropped.Count != 0 || dropped.Unfinished != nil {
+			t.Errorf("the answer is %+v", dropped)
+		}
+		jobs.expectCounts(wire.FollowUpCounts{Pending: 2})
 	})
 }

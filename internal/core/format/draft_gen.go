@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "862e73fbdf939552"
+const goldenDigest = "76190c7f515c853e"

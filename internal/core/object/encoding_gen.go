@@ -1562,64 +1562,6 @@ func (z Status) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint8(o, uint8(z.Action))
-	o = msgp.AppendBytes(o, (z.FollowUp)[:])
-	o = msgp.AppendUint8(o, z.Carrier)
-	o = msgp.AppendBool(o, z.Prompt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Action")
-			return
-		}
-		z.Action = Action(zb0002)
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.FollowUp)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "FollowUp")
-		return
-	}
-	z.Carrier, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Carrier")
-		return
-	}
-	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prompt")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Step) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Txn) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2462,6 +2404,64 @@ func (z *firstOutcome) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *firstStep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendBytes(o, (z.FollowUp)[:])
+	o = msgp.AppendUint8(o, z.Carrier)
+	o = msgp.AppendBool(o, z.Prompt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Action")
+			return
+		}
+		z.Action = Action(zb0002)
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.FollowUp)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "FollowUp")
+		return
+	}
+	z.Carrier, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Carrier")
+		return
+	}
+	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prompt")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstStep) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *since2Dates) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -3093,6 +3093,76 @@ func (z *since2Outcome) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *since3Step) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendBytes(o, (z.FollowUp)[:])
+	o = msgp.AppendUint8(o, z.Carrier)
+	o = msgp.AppendBool(o, z.Prompt)
+	o = msgp.AppendBool(o, z.IfPending)
+	o = msgp.AppendBool(o, z.IfFailed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since3Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Action")
+			return
+		}
+		z.Action = Action(zb0002)
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.FollowUp)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "FollowUp")
+		return
+	}
+	z.Carrier, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Carrier")
+		return
+	}
+	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prompt")
+		return
+	}
+	z.IfPending, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IfPending")
+		return
+	}
+	z.IfFailed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IfFailed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since3Step) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
 // The shapes of Dates.
 type (
 	firstDates  Dates
@@ -3175,3 +3245,31 @@ func (z *Outcome) UnmarshalMsg(b []byte) ([]byte, error) {
 
 // Msgsize returns an upper bound on the encoded size.
 func (z *Outcome) Msgsize() int { return (*since2Outcome)(z).Msgsize() }
+
+// The shapes of Step.
+type (
+	firstStep  Step
+	since3Step Step
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Step) MarshalMsg(b []byte) ([]byte, error) {
+	if z.IfPending == (Step{}).IfPending && z.IfFailed == (Step{}).IfFailed {
+		return (*firstStep)(z).MarshalMsg(b)
+	}
+	return (*since3Step)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Step) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 4 {
+		z.IfPending = (Step{}).IfPending
+		z.IfFailed = (Step{}).IfFailed
+		return (*firstStep)(z).UnmarshalMsg(b)
+	}
+	return (*since3Step)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Step) Msgsize() int { return (*since3Step)(z).Msgsize() }

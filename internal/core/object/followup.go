@@ -133,6 +133,9 @@ type Step struct {
 	Carrier uint8
 	// Prompt is that of the follow-up that it runs.
 	Prompt bool
+	// IfPending and IfFailed are conditions on the follow-up's state.
+	IfPending bool `since:"3"`
+	IfFailed  bool `since:"3"`
 }
 
 // Action is what a Step does.
@@ -150,6 +153,8 @@ func (s *Step) Run(f *FollowUp) Effects {
 	switch {
 	case f == nil:
 		return Effects{Outcome: Outcome{Status: ConditionFailed, Detail: "that object carries no such follow-up; it may have been done"}}
+	case s.IfPending && f.Progress.Failed, s.IfFailed && !f.Progress.Failed:
+		return Effects{Outcome: Outcome{Status: ConditionFailed, Detail: "that follow-up has failed or been retried meanwhile"}}
 	case s.Action == DropFollowUp:
 		return Effects{Ends: f}
 	}

@@ -8,12 +8,12 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Dropped tells how far a drop of follow-ups has come. It misses those whose carriers were between shelves.
+// Dropped tells how far a drop of follow-ups has come.
 type Dropped struct {
 	Status object.Status // Succeeded or Unavailable
 	// Count leaves out those of a step whose response was lost.
 	Count int
-	// Unfinished lists the shelves that had not come to an end in time.
+	// Unfinished lists the shelves that had not come to an end in time, or could not reach one that had left them.
 	Unfinished []object.ShelfID
 }
 
@@ -43,6 +43,9 @@ func (o *Origin) DropFollowUps(choice wire.FollowUpChoice, timeout time.Duration
 func (d *dropping) step(last *wire.DropResponse) {
 	shelf := last.From
 	d.Count += last.Dropped
+	if last.Missed {
+		d.Unfinished = append(d.Unfinished, shelf)
+	}
 	switch {
 	case len(last.Next) == 0 && !last.More:
 		d.arrive()
@@ -64,7 +67,7 @@ func (d *dropping) step(last *wire.DropResponse) {
 		case last.More:
 			d.step(response)
 		default: // any that it lists are new, and may keep coming
-			d.step(&wire.DropResponse{Dropped: response.Dropped})
+			d.step(&wire.DropResponse{From: shelf, Dropped: response.Dropped, Missed: response.Missed})
 		}
 		return true
 	})
@@ -79,6 +82,7 @@ func (d *dropping) arrive() {
 	d.awaited--
 	if d.awaited == 0 {
 		slices.Sort(d.Unfinished)
+		d.Unfinished = slices.Compact(d.Unfinished)
 		d.done(d.Dropped)
 	}
 }

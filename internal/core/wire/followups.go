@@ -70,6 +70,9 @@ type FollowUpsResponse struct {
 // DropsSince is the cluster version from which follow-ups can be dropped in bulk.
 const DropsSince format.Version = 2
 
+// ChasesSince is the cluster version from which a bulk drop also takes those that move meanwhile.
+const ChasesSince format.Version = 3
+
 // FollowUpChoice picks the follow-ups of a state. For, if set, picks only those for one procedure or endpoint.
 type FollowUpChoice struct {
 	State FollowUpState
@@ -97,9 +100,11 @@ type DropResponse struct {
 	From      object.ShelfID
 	RequestID uint64
 	Dropped   int
-	Next      []object.OpID // the chosen ones up to Through
+	Next      []object.OpID // the chosen ones up to Through, and those that have lately left
 	Through   object.OpID
 	More      bool // may follow that
+	// Missed says that one which was named has left the shelf, and could not be reached.
+	Missed bool `since:"3"`
 }
 
 // Since implements format.Added.

@@ -196,104 +196,6 @@ func (z *DropRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *DropResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.From.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	o = msgp.AppendUint64(o, z.RequestID)
-	o = msgp.AppendInt(o, z.Dropped)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
-	for za0001 := range z.Next {
-		o, err = z.Next[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Next", za0001)
-			return
-		}
-	}
-	o, err = z.Through.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Through")
-		return
-	}
-	o = msgp.AppendBool(o, z.More)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DropResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = z.From.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestID")
-		return
-	}
-	z.Dropped, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Dropped")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next")
-		return
-	}
-	if cap(z.Next) >= int(zb0002) {
-		z.Next = (z.Next)[:zb0002]
-	} else {
-		z.Next = make([]object.OpID, zb0002)
-	}
-	for za0001 := range z.Next {
-		bts, err = z.Next[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Next", za0001)
-			return
-		}
-	}
-	bts, err = z.Through.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Through")
-		return
-	}
-	z.More, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "More")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *DropResponse) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Next {
-		s += z.Next[za0001].Msgsize()
-	}
-	s += z.Through.Msgsize() + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z FollowUpChoice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -630,6 +532,104 @@ func (z *FollowUpsResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *firstDropResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o = msgp.AppendUint64(o, z.RequestID)
+	o = msgp.AppendInt(o, z.Dropped)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
+	for za0001 := range z.Next {
+		o, err = z.Next[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	o = msgp.AppendBool(o, z.More)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstDropResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	bts, err = z.From.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestID")
+		return
+	}
+	z.Dropped, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Dropped")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	if cap(z.Next) >= int(zb0002) {
+		z.Next = (z.Next)[:zb0002]
+	} else {
+		z.Next = make([]object.OpID, zb0002)
+	}
+	for za0001 := range z.Next {
+		bts, err = z.Next[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	bts, err = z.Through.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	z.More, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "More")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstDropResponse) Msgsize() (s int) {
+	s = 1 + z.From.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Next {
+		s += z.Next[za0001].Msgsize()
+	}
+	s += z.Through.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *firstFollowUpQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -750,6 +750,137 @@ func (z *since2FollowUpQuery) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.After.Msgsize() + msgp.IntSize + z.Key.Msgsize()
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since3DropResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o = msgp.AppendUint64(o, z.RequestID)
+	o = msgp.AppendInt(o, z.Dropped)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
+	for za0001 := range z.Next {
+		o, err = z.Next[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendBool(o, z.Missed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since3DropResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	bts, err = z.From.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestID")
+		return
+	}
+	z.Dropped, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Dropped")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	if cap(z.Next) >= int(zb0002) {
+		z.Next = (z.Next)[:zb0002]
+	} else {
+		z.Next = make([]object.OpID, zb0002)
+	}
+	for za0001 := range z.Next {
+		bts, err = z.Next[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	bts, err = z.Through.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	z.More, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "More")
+		return
+	}
+	z.Missed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Missed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since3DropResponse) Msgsize() (s int) {
+	s = 1 + z.From.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Next {
+		s += z.Next[za0001].Msgsize()
+	}
+	s += z.Through.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// The shapes of DropResponse.
+type (
+	firstDropResponse  DropResponse
+	since3DropResponse DropResponse
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *DropResponse) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Missed == (DropResponse{}).Missed {
+		return (*firstDropResponse)(z).MarshalMsg(b)
+	}
+	return (*since3DropResponse)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *DropResponse) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 6 {
+		z.Missed = (DropResponse{}).Missed
+		return (*firstDropResponse)(z).UnmarshalMsg(b)
+	}
+	return (*since3DropResponse)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *DropResponse) Msgsize() int { return (*since3DropResponse)(z).Msgsize() }
 
 // The shapes of FollowUpQuery.
 type (
