@@ -30,6 +30,21 @@ export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   });
 }
 
+/** Reads an answer. If that is large, `moved` is told how many of its bytes have come. */
+export async function download(response: Response, moved: (done: number, total: number) => void): Promise<string> {
+  const total = Number(response.headers.get("Content-Length"));
+  if (!response.body || (total > 0 && total <= largeBody)) return response.text();
+  let done = 0;
+  const counter = new TransformStream<Uint8Array, Uint8Array>({
+    transform: (chunk, onward) => {
+      done += chunk.length;
+      if (Math.max(done, total) > largeBody) moved(done, total);
+      onward.enqueue(chunk);
+    },
+  });
+  return new Response(response.body.pipeThrough(counter)).text();
+}
+
 /** Knows when an operation's bytes were last seen to cross the link fast enough. */
 export class Transfer {
   readonly #hedgeAfterMs: number;
@@ -41,24 +56,9 @@ export class Transfer {
   }
 
   /** Takes an attempt's new count of bytes. A pace at which they would not all cross in time is no progress. */
-  #note(done: number, total: number, began: number, allowedMs: number): void {
+  note(done: number, total: number, began: number, allowedMs: number): void {
     const now = performance.now();
     if ((done + tlsRecord) * allowedMs >= total * (now - began)) this.holdsUntil = now + 2 * this.#hedgeAfterMs;
-  }
-
-  /** Reads an answer, and notes its bytes as they come. */
-  async download(response: Response, allowedMs: number): Promise<string> {
-    const [began, total] = [performance.now(), Number(response.headers.get("Content-Length"))];
-    if (!response.body || (total > 0 && total <= largeBody)) return response.text();
-    let done = 0;
-    const counter = new TransformStream<Uint8Array, Uint8Array>({
-      transform: (chunk, onward) => {
-        done += chunk.length;
-        if (Math.max(done, total) > largeBody) this.#note(done, total, began, allowedMs);
-        onward.enqueue(chunk);
-      },
-    });
-    return new Response(response.body.pipeThrough(counter)).text();
   }
 
   /** Waits until the link is free. It sends a probe, since a full link delays the news of another attempt's progress as much as it delays that. */
@@ -77,7 +77,7 @@ export class Transfer {
     for (let known = upload.alone ? -1 : 0; !signal.aborted; ) {
       await sleep(Math.min(this.#hedgeAfterMs / 2, allowedMs), signal);
       const received = await probe(proxy, signal, upload.id).catch(() => -1);
-      if (received > known) this.#note(received, upload.bytes, began, allowedMs);
+      if (received > known) this.note(received, upload.bytes, began, allowedMs);
       known = Math.max(known, received);
     }
   }
