@@ -64,6 +64,14 @@ func TestStorefrontWhenThingsFail(t *testing.T) {
 			b.isTold("Please reload")
 			b.await("calls.length == 0")
 		},
+		"maps follow a new price and new rows": func(s *storefront, b shopper) {
+			b.awaitText("#sections", "Balcony · €45")
+			s.change("show/aurora/section/balcony", "price", 5000)
+			b.awaitText("#sections", "Balcony · €50")
+			s.change("show/aurora/section/balcony", "rows", map[string]int{"H": 12, "K": 2})
+			b.hold("K2")
+			b.awaitCount(seat("J1"), 0)
+		},
 		"logins that fail say so": func(_ *storefront, b shopper) {
 			b.await(`(window.name = "no login", location.reload(), true)`)
 			b.awaitText("#refusal", "The login does not answer")

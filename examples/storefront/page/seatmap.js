@@ -3,7 +3,7 @@ import { euros, h, press } from "./dom.js";
 const descriptions = { free: "free", mine: "held for you", ordered: "in your unpaid order", bought: "yours", held: "held by somebody else", sold: "sold" };
 const steps = { ArrowLeft: [0, -1], ArrowRight: [0, 1], ArrowUp: [-1, 0], ArrowDown: [1, 0] };
 
-/** The seats are made once and then only restyled, so news never takes the focus away. Together they are one tab stop. */
+/** Seats are made again only for a new name, price or rows, so other news never takes the focus away. Together they are one tab stop. */
 export class SeatMap {
   #root;
   #sections;
@@ -23,7 +23,9 @@ export class SeatMap {
     for (const [key, element] of this.#sections) {
       const section = sections[key];
       if (!section) continue;
-      if (!element.firstChild) this.#build(element, key, section);
+      const plan = JSON.stringify([section.name, section.price, section.rows]);
+      if (element.dataset.plan !== plan) this.#build(element, key, section);
+      element.dataset.plan = plan;
       const own = ownSeats(account, key);
       for (const button of element.querySelectorAll("button")) {
         const state = own[button.value] ?? section.taken[button.value] ?? "free";
@@ -41,7 +43,7 @@ export class SeatMap {
 
   #build(element, key, { name, price, rows }) {
     element.ariaLabel = `${name}, ${euros(price)}`;
-    element.append(h("h3", {}, `${name} · ${euros(price)}`));
+    element.replaceChildren(h("h3", {}, `${name} · ${euros(price)}`));
     for (const [row, length] of Object.entries(rows)) {
       const seats = Array.from({ length }, (_, i) => h("button", { value: row + (i + 1), tabIndex: -1, onclick: (event) => this.#press(key, event.target) }, i + 1));
       element.append(h("div", { className: "row" }, h("span", { ariaHidden: true }, row), h("div", {}, ...seats)));

@@ -3,6 +3,7 @@ package standin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"log"
 	"net/http"
 	"net/url"
@@ -47,10 +48,27 @@ var manners = map[string][]time.Duration{
 	"never":  {},
 }
 
+// persistence is how long the bank tries to confirm a payment.
+const persistence = 72 * time.Hour
+
+// confirm outlasts an outage of the shop. Each try may have a new ID, since it is the payment's key that makes it count once.
 func (b Bank) confirm(call client.Call) {
-	if _, err := b.Shop.Call(context.Background(), "storefront.confirm", call); err != nil {
-		log.Printf("the bank could not confirm %s: %v", call.Write[1], err) // a real one keeps trying for days
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		_, err := b.Shop.Call(context.Background(), "storefront.confirm", call)
+		if err == nil {
+			return
+		}
+		log.Printf("the bank could not confirm %s: %v", call.Write[1], err)
+		if isFinal(err) || time.Since(began) > persistence {
+			return
+		}
 	}
+}
+
+// isFinal reports whether the call itself is at fault, as with an account that the payer has made up.
+func isFinal(err error) bool {
+	e, fromShop := errors.AsType[*client.Error](err)
+	return !fromShop || e.Outcome == client.Rejected || e.Code == "invalid" || e.Code == "forbidden" || e.Code == "too_large"
 }
 
 func back(r *http.Request) string { return "/?" + r.FormValue("back") }
