@@ -8,7 +8,7 @@ Found by: a tester, whose recorded sale restarted its follower while most proxie
 
 **Cause.** The command looks its feed up before it enters the loop that outlasts outages.
 
-**Fix.** The look-up is repeated by the same rule. The first connection to PostgreSQL was inside the loop already.
+**Fix.** The look-up is repeated by the same rule. [Bug 1825](bug-1825-a-follower-starts-before-its-database.md) is the same for PostgreSQL.
 
 **Test.** `TestAFollowerThatStartsInAnOutageWaitsForItsEnd`.
 

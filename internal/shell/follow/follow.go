@@ -5,6 +5,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,13 +68,23 @@ func (p Passing) Unwrap() error { return p.error }
 
 const retryEvery = time.Second
 
+// The pages after a snapshot has expired for the second time, and the smallest after further times.
+const smallerPageBytes, smallestPageBytes = 1 << 20, 64 << 10
+
 // Run returns nil when its context ends. It outlasts any outage of the cluster or the destination, unless UntilCaughtUp is set.
 func (f *Follower) Run(ctx context.Context) error {
+	expiries := 0
 	for fresh := false; ctx.Err() == nil; {
 		err := f.follow(ctx, &fresh)
 		switch refused, _ := errors.AsType[*client.Error](err); {
 		case ctx.Err() != nil:
-		case IsGap(err) && f.OnGap == Resnapshot, refused != nil && refused.Code == "snapshot_expired":
+		case refused != nil && refused.Code == "snapshot_expired":
+			// One expiry may come from an outage. More suggest that a page takes longer than a snapshot waits.
+			if expiries++; expiries > 1 {
+				f.Read.MaxBytes = max(cmp.Or(f.Read.MaxBytes/4, smallerPageBytes), smallestPageBytes)
+			}
+			fallthrough
+		case IsGap(err) && f.OnGap == Resnapshot:
 			f.Note("%v; taking a new snapshot", err)
 			fresh = true
 		case !f.waitsOut(ctx, err):

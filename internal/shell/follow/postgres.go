@@ -35,8 +35,7 @@ type Table struct {
 	forgetAfter time.Duration
 
 	conn       *pgx.Conn
-	connected  bool // ever
-	timeouts   int  // since the last step that was kept
+	timeouts   int // since the last step that was kept
 	cursor     string
 	inSnapshot bool
 	whole      bool   // false from the discovery that rows are gone until the next step
@@ -126,7 +125,6 @@ func (t *Table) Resume(ctx context.Context) (_ string, err error) {
 	if t.conn, err = pgx.ConnectConfig(ctx, t.config); err != nil {
 		return "", t.judge(err)
 	}
-	t.connected = true
 	if err = t.endAbandoned(ctx); err == nil {
 		err = t.transact(ctx, t.claim)
 	}
@@ -182,8 +180,8 @@ func (t *Table) judge(err error) error {
 	}
 	said, byServer := errors.AsType[*pgconn.PgError](err)
 	err = fmt.Errorf("PostgreSQL: %w", err)
-	if t.connected && (!byServer || slices.Contains([]string{readOnly, idleTooLong, lockTimeout}, said.Code) ||
-		slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2])) {
+	if !byServer || slices.Contains([]string{readOnly, idleTooLong, lockTimeout}, said.Code) ||
+		slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2]) {
 		return Passing{err}
 	}
 	return err
