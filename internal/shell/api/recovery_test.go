@@ -82,6 +82,20 @@ func TestAReportNamesTheShelvesThatALostOneHadTakenOver(t *testing.T) {
 	h.expect(h.send("GET /v1/shelves/4/recovery", ""), 200, `"inherited_from":[1,2,6,7]`)
 }
 
+// Bug 1842. A successor retires at once, and before version 3 its heirs are not recorded.
+func TestAReportDoesNotCallTheSuccessorAPredecessor(t *testing.T) {
+	h := start(t, Config{})
+	next := h.Atlas().Edit()
+	next.Shelves = []atlas.Shelf{
+		{ID: 1, Home: 1, State: atlas.Open},
+		{ID: 2, Home: 2, State: atlas.Retired, Successor: 1},
+		{ID: 3, Home: 1, State: atlas.Lost, Successor: 4},
+		{ID: 4, Home: 1, State: atlas.Retiring, Successor: 1, Recovery: &atlas.RecoveryReport{}},
+	}
+	h.atlas.Store(next)
+	h.expect(h.send("GET /v1/shelves/3/recovery", ""), 200, `"inherited_from":[2]`)
+}
+
 // Bug 1150.
 func TestAPlanIsNotShownForAShelfThatItDoesNotCover(t *testing.T) {
 	h := start(t, Config{})
