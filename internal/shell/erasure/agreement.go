@@ -21,12 +21,27 @@ func (s *Service) agreedErasure(ctx context.Context, a *atlas.Atlas) (last atlas
 	clearOf := s.readyErasure(a)
 	clearOf = min(clearOf, s.receipts.firstUnexpired(s.Now(), object.Millis(a.Settings.Receipts.Milliseconds()))-1)
 	s.clearOf.Store(uint64(clearOf))
+	s.saveCleared(clearOf)
 	for _, e := range s.Owed(a).Erasures {
 		if done < e.ID && e.ID <= min(agreed, clearOf) {
 			last = e.ID
 		}
 	}
 	return last
+}
+
+// saveCleared spares the next run a new wait, which would be for all the receipts that it has then, and would hold up every proxy.
+// Dates of the future are not saved, so while there are any the next run must look for itself.
+func (s *Service) saveCleared(through atlas.Version) {
+	next := *s.ledger.Load()
+	if through <= next.Cleared || s.receipts.anyAhead() {
+		return
+	}
+	next.Cleared = through
+	if err := next.write(s.Ledger); err != nil {
+		s.Log.Warn("cannot save an erasure's progress; it would take longer after a restart", "error", err)
+	}
+	s.ledger.Store(&next)
 }
 
 // othersClearOf returns the last erasure that all other proxies are clear of. One that has done it has seen that already.

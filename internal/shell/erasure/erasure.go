@@ -84,7 +84,7 @@ type Service struct {
 	scrubbed, restUntil time.Time
 	receipts            *receiptWaits
 	misdated            misdated
-	// ledger is replaced only by catchUp until that has closed caughtUp, and from then on only by finish.
+	// ledger is replaced only by catchUp until that has closed caughtUp, and from then on only by Run.
 	ledger   atomic.Pointer[ledger]
 	caughtUp chan struct{}
 }
@@ -97,6 +97,7 @@ func New(config Config) *Service {
 		s.Log.Warn("cannot read which erasures this disk has had; other proxies will tell, and they are done again", "error", err)
 	}
 	s.ledger.Store(l)
+	s.receipts.cleared = l.Cleared
 	if n := len(l.Entries); n > 0 {
 		s.misdated.add(l.Entries[n-1].Misdated)
 	}

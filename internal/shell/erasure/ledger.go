@@ -29,6 +29,8 @@ type ledger struct {
 	Entries   []entry       `json:"erasures"`
 	// Done is the last that this disk has had.
 	Done atlas.Version `json:"done"`
+	// Cleared is the last whose receipts this disk has outlasted (agreement.go).
+	Cleared atlas.Version `json:"cleared,omitempty"`
 
 	mask changefeed.Mask
 }
@@ -66,7 +68,7 @@ func erasuresOf(entries []entry) []atlas.Erasure {
 
 // with returns a ledger that also has some entries, which leave out nothing after its last but what has been forgotten.
 func (l *ledger) with(entries []entry, forgotten atlas.Version) *ledger {
-	next := &ledger{Forgotten: l.Forgotten, Entries: slices.Concat(l.Entries, after(entries, l.last())), Done: l.Done}
+	next := &ledger{Forgotten: l.Forgotten, Entries: slices.Concat(l.Entries, after(entries, l.last())), Done: l.Done, Cleared: l.Cleared}
 	if forgotten > l.last() {
 		next.Forgotten = forgotten
 	}

@@ -27,6 +27,8 @@ type receiptWaits struct {
 	waits map[atlas.Version]receiptWait // by the erasure's ID
 	// ahead has the seconds that were in the future, each with the last erasure that was under way then. Untold is what other proxies may not know of that.
 	ahead, untold map[int64]atlas.Version
+	// cleared is the last erasure whose wait had ended in an earlier run. This run's first look adds nothing to such a wait.
+	cleared atlas.Version
 }
 
 // receiptWait is for the receipts that are dated up to object.MaxLead after a time, and those of some later seconds.
@@ -69,8 +71,11 @@ func (r *receiptWaits) see(erasures []atlas.Erasure, finds shelf.Finds, now, kep
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, e := range erasures {
-		if !r.begun(e.ID, now) {
-			at := min(e.At, now)
+		switch at := min(e.At, now); {
+		case r.begun(e.ID, now):
+		case e.ID <= r.cleared:
+			r.waits[e.ID] = receiptWait{at: at, closed: true}
+		default:
 			later := slices.DeleteFunc(slices.Collect(maps.Keys(seconds)), func(s int64) bool { return s <= secondOf(at+object.MaxLead) })
 			r.waits[e.ID] = receiptWait{at: at, later: later}
 		}
@@ -118,6 +123,13 @@ func (r *receiptWaits) firstUnexpired(now, kept object.Millis) atlas.Version {
 		}
 	}
 	return first
+}
+
+// anyAhead reports whether some erasure waits for receipts that were dated in the future.
+func (r *receiptWaits) anyAhead() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.ahead) > 0
 }
 
 // tell has a function pass on what other proxies may not know, and keeps that for the next time unless it has reached all.
