@@ -2,6 +2,7 @@ package story_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -156,9 +156,7 @@ func TestLargeObjectsMoveForOperationsAtABoundedRate(t *testing.T) {
 
 // Each giver keeps to its own rate, and all of them give to one shelf at once.
 func TestManyGiversDoNotFillOneTaker(t *testing.T) {
-	if knownbug.Fails(t, 177, `a proxy came to \d+% of its share`) {
-		return
-	}
+	t.Parallel()
 	const share = 32 << 20
 	s := story.Sized(t, 3, 5)
 	var ops []*object.Operation
@@ -184,14 +182,19 @@ func TestManyGiversDoNotFillOneTaker(t *testing.T) {
 	if fullest() > share*70/100 {
 		t.Fatalf("a proxy is already %d%% full", 100*fullest()/share)
 	}
+	var calls []*story.Pending
 	for _, op := range ops {
 		op.ID = s.NewID()
-		s.Submit("osaka-1", op)
+		calls = append(calls, s.Submit("osaka-1", op))
 	}
-	for range 100 {
+	for slices.ContainsFunc(calls, func(call *story.Pending) bool { return !call.Answered }) {
 		if s.Advance(20 * time.Millisecond); fullest() > share {
 			t.Fatalf("a proxy came to %d%% of its share", 100*fullest()/share)
 		}
+	}
+	// Each needs 2 MB. If their objects came in no order, none would finish.
+	if failed := slices.DeleteFunc(calls, func(call *story.Pending) bool { return call.Outcome.Status == object.Succeeded }); len(failed) > len(ops)/2 {
+		t.Errorf("%d of %d operations have failed", len(failed), len(ops))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // other shelves. Its state is in the queues.
 //
 // Invariants, after every Flush:
-//   - One want stands for all waiters of an object, and bears the rank of the oldest.
+//   - One want stands for all waiters of an object, and bears the rank of the oldest. That of a large one may wait: see AdmitUnannounced.
 //   - Wants of other shelves are queued only for objects that are here.
 //
 // A want may be lost at any point, so its taker repeats it, and a holder forgets wants that
@@ -30,6 +30,10 @@ func (s *wants) enqueue(m *wire.Want) {
 		return
 	}
 	key := m.Route.Key
+	if !m.HasRoom && !s.AdmitUnannounced(key, m.Taker) {
+		s.Router.SendToShelf(&wire.WantAck{Taker: m.Taker, Key: key, NeedsRoom: s.Object(key).Size()})
+		return
+	}
 	if m.Route.Retry {
 		s.Router.SendToShelf(&wire.WantAck{Taker: m.Taker, Key: key})
 	}
@@ -53,6 +57,10 @@ func (s *wants) onAck(m *wire.WantAck) {
 			q.heardAt = s.Env.Now
 			q.Place = m.LastSeen
 		}
+	case m.NeedsRoom != 0 && !q.intake.admitted:
+		q.askedAt = 0
+		q.intake.bytes = m.NeedsRoom
+		s.Queues.MarkDirty(m.Key)
 	case m.Declined.Seen:
 		q.heardAt = s.Env.Now
 		q.askedAt = 0
@@ -88,6 +96,7 @@ func (s *wants) pursue(key object.Key) {
 		}
 		delete(s.Queues.byKey, key)
 	case q.askedAt == 0 && s.Queues.allStranded(q): // it would only go back and forth between such waiters
+	case !s.makeRoom(q): // every tick tries again
 	case q.askedAt == 0 || q.Waiters[0].Rank.Compare(q.askedFor) < 0:
 		s.ask(key, q, false)
 	}
@@ -110,7 +119,8 @@ func (s *wants) ask(key object.Key, q *Queue, again bool) {
 		route.Place = object.Place{}
 		route.Durable = true
 	}
-	want := s.policy.Ask(wire.Want{Route: route, Taker: s.ID, Age: q.askedFor}, q)
+	hasRoom := q.intake.admitted && s.Env.View.Format.InUse >= RoomSince
+	want := s.policy.Ask(wire.Want{Route: route, Taker: s.ID, Age: q.askedFor, HasRoom: hasRoom}, q)
 	if want != nil && !s.Leader.OnKeyCommit(key, func() { s.Node.Route(want) }) {
 		s.Node.Route(want)
 	}

@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "76190c7f515c853e"
+const goldenDigest = "4fd4ad68bfb7aaac"
