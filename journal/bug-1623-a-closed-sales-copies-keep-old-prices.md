@@ -8,6 +8,7 @@ Found by: a test of allotments from outside
 
 **Cause.** Only a block's watcher notices a `PUT`, and that ends once all its allotments are closed.
 
-**Fix.** None was tried. A watcher that never ends would outlive every sale, and keep `erase` waiting.
+**Fix.** None was tried. A watcher that never ends would outlive every sale, and keep `erase` waiting. Nothing else can notice a `PUT`, since that runs no procedure.
+To delete a copy with its last watcher would take a count of all the event's blocks, and `open_event` and `reprice` make copies that have no watcher either.
 
 **Test.** `TestAPutOfPricesReachesTheCopiesOfAClosedSale` is expected to fail.

@@ -8,6 +8,9 @@ Found by: a test of the fix of [bug 1432](bug-1432-many-small-watches-never-sett
 
 **Cause.** A watch that finds the trial taken joins a shared stream without one. The end of that stream spends the user's rate, as in [bug 1762](bug-1762-a-watch-in-a-line-skips-its-trial.md).
 
-**What is left.** A large watch could wait for the trial, with a limit for one in a frozen tab. Tabs that open together would then begin one after another. That has not been tried.
+**An attempt.** Each watch of over 12 keys waited for its page's earlier trials, and up to 500 ms for another tab's. The test then passed. But each watch now joined by itself, and made its group begin anew, as in bug 1432.
+Before real proxies, 130 watches of 13 keys asked for 4,441 streams, of which 4,000 got 429, and 129 watches were not live after 50 s. Without the change they asked for 311, and all were live after 14 s. That is one run of each. It was undone.
+
+**What is left.** Watches that wait could share one trial, and then join together.
 
 **Test.** `TestALargeWatchHasATrialThoughAnotherHasOne` is expected to fail.
