@@ -263,6 +263,13 @@ func (r *Revert) judge(ctx context.Context, group []*Key) ([]Verdict, map[string
 	for i, k := range group {
 		verdicts[i], versions[k.Key] = k.verdictAt(objects[i]), objects[i].Version
 	}
+	if slices.Contains(verdicts, Reverted) { // otherwise the later change may be an earlier run's revert
+		for i, k := range group {
+			if verdicts[i] == AsBefore && k.changedBy(objects[i]) { // a count that is back at its old value still has the operation in it
+				verdicts[i] = ChangedSince
+			}
+		}
+	}
 	if len(group) > object.MaxKeys || slices.Contains(verdicts, ChangedSince) || slices.Contains(verdicts, Erased) {
 		replace(verdicts, Reverted, Tied)
 	}
@@ -277,18 +284,23 @@ func replace(verdicts []Verdict, old, with Verdict) {
 	}
 }
 
-// verdictAt is what would become of the key by itself.
-func (k *Key) verdictAt(now client.Object) Verdict {
+// changedBy reports whether anything else has changed the key by the time of some state.
+func (k *Key) changedBy(now client.Object) bool {
 	expected := k.Last
 	if k.deleted {
 		expected = 0
 	}
+	return k.interrupted() || now.Version != expected
+}
+
+// verdictAt is what would become of the key by itself.
+func (k *Key) verdictAt(now client.Object) Verdict {
 	switch {
 	case k.erased:
 		return Erased
 	case bytes.Equal(operations.CanonicalJSON(now.Value), operations.CanonicalJSON(k.Value)):
 		return AsBefore
-	case k.interrupted() || now.Version != expected:
+	case k.changedBy(now):
 		return ChangedSince
 	}
 	return Reverted

@@ -14,14 +14,14 @@ import (
 )
 
 // spoiled is a cluster in which each operation has taken some keys from the value 1 to 2. It lists the keys of each txn.
-// The key "newer" has been written since.
+// The key "newer" has been written since. So has "again", which that has taken back to 1. The operations themselves have left "same" at 1.
 type spoiled struct {
 	mu   sync.Mutex
 	txns []string
 }
 
 func (s *spoiled) start(t *testing.T, operations []string) *client.Client {
-	page, versions := client.FeedPage{}, map[string]uint64{"newer": 1}
+	page, versions := client.FeedPage{}, map[string]uint64{"newer": 1, "again": 1}
 	for _, keys := range operations {
 		for key := range strings.FieldsSeq(keys) {
 			versions[key]++
@@ -31,10 +31,14 @@ func (s *spoiled) start(t *testing.T, operations []string) *client.Client {
 		}
 	}
 	versions["newer"]++
+	versions["again"]++
 	routes := feedRoutes(page, page)
 	routes.HandleFunc("GET /v1/objects/", func(w http.ResponseWriter, r *http.Request) {
-		key := r.URL.Query().Get("key")
-		fmt.Fprintf(w, `{"key":%q,"version":%d,"value":2}`, key, versions[key]+1)
+		key, value := r.URL.Query().Get("key"), 2
+		if key == "again" || key == "same" {
+			value = 1
+		}
+		fmt.Fprintf(w, `{"key":%q,"version":%d,"value":%d}`, key, versions[key]+1, value)
 	})
 	routes.HandleFunc("POST /v1/txn", func(w http.ResponseWriter, r *http.Request) {
 		var txn client.Txn
@@ -58,6 +62,8 @@ func TestARevertUndoesAllOfAnOperationOrNothing(t *testing.T) {
 		"each in one operation":    {[]string{"a b", "c d"}, "a b, c d", 0},
 		"one key has changed":      {[]string{"a newer", "c d"}, "c d", 1},
 		"tied through another key": {[]string{"a b", "b c", "c newer", "d"}, "d", 3},
+		"one has changed back":     {[]string{"a again", "c d"}, "c d", 1}, // bug 1843
+		"one has ended as it was":  {[]string{"a same", "same b"}, "a b", 0},
 		"as many keys as fit":      {[]string{sixteen}, sixteen, 0},
 		"too many keys":            {[]string{sixteen, "p q"}, "", 17},
 	} {
