@@ -598,3 +598,4 @@ What the earlier sections list as weaker:
 | `TestNothingIsAnsweredBeforeItCommits` | Its read waits for a pause in the holder's messages, and has the same 25 ms. Just after one, a read's heartbeat keeps a gap by design, and the fix of [bug 1720](bug-1720-a-move-has-no-witness-of-its-giver.md) had shifted the phase |
 | `TestARestoreSendsAShelfNoMoreThanItsWindow` | It restores through a proxy that is not the holder. One time in six the random one was, and no piece crossed a link |
 | `TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks` | It is still expected to fail. A write that ends as unknown now counts as its symptom, like one that waits |
+| `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | Two seconds of checkouts follow its phases, and it demands the same. Shoppers think for a second, so seats that were freed and held again in the last one could never be sold. After the fix of bug 1720, two were |
