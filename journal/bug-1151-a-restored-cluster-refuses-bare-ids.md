@@ -12,4 +12,6 @@ Nothing runs twice, and nothing is lost. Fletch's clients send the epoch, and so
 **A fix, which is not built.** A backup would need a mark on each recovered key, the stubs of the deleted ones, and the list of rebuilt buckets. A restore would need new kinds of log entries to put those back.
 To go by dates on all keys was tried before, and [ran an ID twice](epochs.md#how-far-the-refusal-reaches).
 
+A list of the buckets that have any recovered key would fit into the atlas, and pass the test. It would mend next to nothing, since a real shelf has objects in nearly all buckets. It was not built either.
+
 **Test.** `TestABareIDRunsOnAnUntouchedKeyAfterARecoveryAndARestore`, an expected failure.

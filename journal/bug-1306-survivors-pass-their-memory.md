@@ -13,6 +13,10 @@ Nine real proxies at up to 84% lost three, one after another. The fullest surviv
 **What was tried.** A limit of 85% on repairs passed the test, but [stranded shelves](bug-1710-a-limit-on-repairs-strands-shelves.md), and was undone.
 Limits of 100% and 90% left survivors at up to 112%, since the controller does not know the size of their recent logs.
 
-**Not tried.** A limit that yields once a shelf has lost two voters would pass the share less often. The test would still fail, since a region has two.
+A limit of 85% that yields once a shelf has no voter to spare left four survivors at 102% to 128%, for seven at 119% to 144%. The test of bug 1710 passed with it.
+It is not taken: it does not mend this bug, and a shelf that it leaves with four voters stops if two more die together.
+
+**Two runs.** In A, a region of a full cluster is lost, and nothing else. In B, another voter dies a minute later. They are the same until then.
+A shelf with three voters left outlives B only if it has had a replica built by then, also in A, and at 90% no survivor has room for one. That binds any plan that copies whole shelves and keeps five places. It does not bind one that splits shelves, or goes down to three voters.
 
 **Test.** `TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare` is expected to fail.

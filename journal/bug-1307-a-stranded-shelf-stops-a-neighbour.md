@@ -8,11 +8,14 @@ Found by: the audit's `three-deaths`
 
 **Cause.** A new holder serves only once it has heard from those partners.
 
-**Options.** None is built. With express parcels as they are, the wait cannot be dropped:
+**Options.** With express parcels as they are, the wait cannot be dropped:
 
 > A: the holder dies, and its partner falls silent. B: just before, it sends the partner an object, which is written there.
 > The giver's other voters have the same logs in both, so whatever serves that object in A is stale in B.
 
 That is no bound, since another design need not send parcels that only the dead know of. It could commit each give first, which adds a commit to a regional checkout, or [tell a neighbour first](closed-ports.md#what-we-did-not-build), which adds a hop.
+
+**What was tried.** With no express parcels, so that each give commits first, this bug's test passes. But two of the lab's timed tests then fail.
+In `TestAFullProxySellsFirstAndRefusesBrowsing` checkouts took 894 ms, where 605 are allowed, and all three cases of `TestASaleWithAllotmentsIsLocalUntilItSellsOut` failed. So that is not taken. Telling a neighbour first was not tried.
 
 **Test.** `TestAShelfFailsOverThoughItsPartnerIsStranded` is expected to fail.
