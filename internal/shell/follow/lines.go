@@ -61,7 +61,7 @@ func ToPipe(out io.Writer, statePath, source string) (*Lines, error) {
 	if file, isFile := out.(*os.File); isFile && statefile.Overwrites(statePath, file) {
 		return nil, fmt.Errorf("saving the cursor in %s would overwrite %s: choose another name for one of them", statePath, file.Name())
 	}
-	if _, err := statefile.Read(statePath, &l.state); err != nil {
+	if err := statefile.ReadNamed(statePath, "source", &l.state); err != nil {
 		return nil, err
 	}
 	return l, checkSource(statePath, l.state.Source, source)
@@ -182,6 +182,8 @@ func (l *Lines) keep(step *Step) (err error) {
 	l.state.Cursor, l.state.InSnapshot = step.Cursor, step.Snapshot
 	if l.file != nil {
 		err = l.markEnd()
+	} else { // a file that this cursor belonged to may lack these lines, or have them beyond its known end
+		l.state.Bytes, l.state.Tail, l.state.Head = 0, nil, nil
 	}
 	if err != nil || l.statePath == "" {
 		return err

@@ -129,3 +129,40 @@ func TestACursorMayNotOverwriteItsLines(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherProgramsFileIsNoCursor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "settings.json")
+	if err := os.WriteFile(path, []byte(`{"keep":"me"}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ToPipe(os.Stdout, path, "the test"); err == nil {
+		t.Error("it would be overwritten")
+	}
+}
+
+func TestLinesThatStandardOutputHasAddedAreNotCutOff(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "orders.jsonl")
+	keep := func(lines *Lines, key string) error {
+		return lines.Keep(t.Context(), Step{FeedPage: client.FeedPage{Cursor: key, Changes: []client.FeedChange{{Key: key, Version: 1}}}})
+	}
+	file, err := ToFile(path, path+".cursor", "the test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = file.Close() }()
+	err = keep(file, "first")
+	pipe, pipeErr := ToPipe(file.file, path+".cursor", "the test")
+	if err := errors.Join(err, pipeErr); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(keep(pipe, "second"), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if file, err = ToFile(path, path+".cursor", "the test"); err != nil {
+		t.Fatal(err)
+	}
+	_, err = file.Resume(t.Context())
+	if left, _ := os.ReadFile(path); err == nil || !strings.Contains(string(left), "second") {
+		t.Errorf("it ends with %v, and leaves %s", err, left)
+	}
+}

@@ -121,3 +121,15 @@ func TestProgressIsSavedWhileARowStalls(t *testing.T) {
 		t.Errorf("it ends with %+v, %v", counts, err)
 	}
 }
+
+func TestAnotherProgramsFileIsNoProgress(t *testing.T) {
+	const others = `{"keep":"me"}`
+	im := importsTo(t, "id\na\n", func(string, string) bool { return true })()
+	if err := os.WriteFile(im.StateFile, []byte(others), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, err := im.Run(t.Context())
+	if left, _ := os.ReadFile(im.StateFile); err == nil || string(left) != others {
+		t.Errorf("it ends with %v, and leaves %q", err, left)
+	}
+}

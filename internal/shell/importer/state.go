@@ -40,7 +40,7 @@ type result struct {
 
 func resume(ctx context.Context, c *client.Client, path, job string) (*state, error) {
 	s := &state{Job: job, path: path}
-	if _, err := statefile.Read(path, s); err != nil {
+	if err := statefile.ReadNamed(path, "job", s); err != nil {
 		return nil, err
 	}
 	if s.Job != job {
