@@ -599,3 +599,18 @@ What the earlier sections list as weaker:
 | `TestARestoreSendsAShelfNoMoreThanItsWindow` | It restores through a proxy that is not the holder. One time in six the random one was, and no piece crossed a link |
 | `TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks` | It is still expected to fail. A write that ends as unknown now counts as its symptom, like one that waits |
 | `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | Two seconds of checkouts follow its phases, and it demands the same. Shoppers think for a second, so seats that were freed and held again in the last one could never be sold. After the fix of bug 1720, two were |
+
+### Breakages that had begun to survive
+A run of all breakages at 78e9e8e3 found these. None was dropped, each is caught again, and the earlier tests still run.
+
+| Breakages | Why they survived | Now |
+|---|---|---|
+| Two of first voters, and "two empty replicas complete all voters" | The guards of version 3 hid them | Their stories run at each version |
+| Two of a leader's end in a feed | Their stories no longer reached the rule | `TestALeaderThatAwaitsACouriersCommitEndsNoPage`, in which the holder goes on leading |
+| "Silent keepers count as lacking the records", and "a plan that has never served outranks a better survivor" | Each rule is now kept in two places | They break both |
+| "A restore ignores its shelves' windows" | Objects as large as its test's also wait for turns | `TestARestoreOfSmallObjectsKeepsToItsWindow` |
+| "Proxies that are added to a restore relieve nobody" | Its restore finishes anyway, for a reason that was not traced | `TestAProxyThatJoinsDuringARestoreGetsObjectsThatAreLoaded` |
+| "An entry from a carrier's earlier stay replaces the current one" | Its story's two moments missed the race | It has five |
+| "Large operations are not spaced out", and "a permit's end goes by its own shelf's clocks alone" | Not traced | Unit tests, which show that each rule is there, but not that a cluster needs it |
+| "A plan is discarded for a voter with a worse log" | Its test ran out of time | That fails as soon as five successors have been discarded |
+| Four others | They no longer compiled | They follow their lines |

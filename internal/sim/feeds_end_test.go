@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -45,6 +47,19 @@ func TestAPageFromLeadersHasWhatACourierHasConfirmed(t *testing.T) {
 	s.Watch(func(from, to *Machine, m wire.Message) bool {
 		_, replicates := m.(*replica.Message)
 		return !replicates || to != holder || from.Region == to.Region
+	})
+	s.write("frankfurt-2", 1)
+	has, _ := holder.process.records(&s.feed, s.shelf)
+	s.require(has == 1, "the holder has heard of the commit")
+	s.requireNoFalseEnd(holder.Name, holder.process.atlas, 2)
+}
+
+// The holder's heartbeats are answered, so it goes on leading, and only its wait for the commit keeps it from ending the page.
+func TestALeaderThatAwaitsACouriersCommitEndsNoPage(t *testing.T) {
+	s, holder := newRestingStory(t)
+	s.Watch(func(from, to *Machine, m wire.Message) bool {
+		r, replicates := m.(*replica.Message)
+		return !replicates || to != holder || from.Region == to.Region || raftpb.MessageType(r.Type) != raftpb.MsgAppResp
 	})
 	s.write("frankfurt-2", 1)
 	has, _ := holder.process.records(&s.feed, s.shelf)

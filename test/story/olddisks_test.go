@@ -193,7 +193,7 @@ func TestAGiverThatIsRolledBackDoesNotServeWhatItGave(t *testing.T) {
 
 // Of the three voters that have a write, one goes back to before it, and two to before their shelf. It is on no disk, and the shelf must not hide that.
 func TestDisksFromBeforeAShelfDoNotVoteAWriteAway(t *testing.T) {
-	story.Run(t, func(s *story.Stage) {
+	story.RunAtEachVersion(t, func(s *story.Stage) {
 		rollBack := copyDisks(s)
 		home := s.Add("osaka")
 		s.MustSettle()

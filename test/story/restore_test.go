@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -104,4 +105,21 @@ func TestARestoredCallForZeroSecondsLaterRunsWhileOneProxyIsThreeQuartersFull(t 
 			})
 		})
 	}
+}
+
+func TestAProxyThatJoinsDuringARestoreGetsObjectsThatAreLoaded(t *testing.T) {
+	t.Parallel()
+	s, b := story.Sized(t, 3, 2), &sim.Backup{}
+	for n := range 200 {
+		b.Objects = append(b.Objects, wire.Restored{Key: object.Key(fmt.Sprint("k", n)), Value: []byte("1")})
+	}
+	r := s.StartRestore(b)
+	r.Paused = true
+	s.Await("the loading", func() bool { return r.Loaded })
+	added := s.Add("osaka")
+	if !s.Until(time.Minute, func() bool { return added.Running() && added.Core().Stats().Objects > 0 }) {
+		t.Error("its shelf has no object")
+	}
+	r.Paused = false
+	s.Await("the restore", func() bool { return r.Done })
 }

@@ -15,10 +15,16 @@ import (
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-// Bug 1047. The objects are one batch for one shelf, and each fills a window.
-func TestARestoreSendsAShelfNoMoreThanItsWindow(t *testing.T) {
+// Bug 1047. Each object fills a window.
+func TestARestoreSendsAShelfNoMoreThanItsWindow(t *testing.T) { restoreUnconfirmed(t, flow.Least, 1) }
+
+// No object is larger than the window here, so none waits for a turn.
+func TestARestoreOfSmallObjectsKeepsToItsWindow(t *testing.T) { restoreUnconfirmed(t, flow.Least/4, 4) }
+
+// restoreUnconfirmed restores one batch for one shelf. Only so many of its objects may leave before any is confirmed.
+func restoreUnconfirmed(t *testing.T, size, most int) {
 	s, b := story.Sized(t, 3, 2), &sim.Backup{}
-	value := fmt.Appendf(nil, "%q", strings.Repeat("x", flow.Least))
+	value := fmt.Appendf(nil, "%q", strings.Repeat("x", size))
 	for n := 0; len(b.Objects) < 8; n++ {
 		if key := object.Key(fmt.Sprint(n)); key.Bucket().Number == 0 {
 			b.Objects = append(b.Objects, wire.Restored{Key: key, Value: value})
@@ -36,7 +42,7 @@ func TestARestoreSendsAShelfNoMoreThanItsWindow(t *testing.T) {
 	holder := view.Shelf(view.BucketShelf(object.BucketID{})).Home
 	r.Via = s.MachineOf(holder%object.ProxyID(len(s.Machines())) + 1) // the holder's own pieces would cross no link
 	s.Await("the first piece", func() bool { return len(sent) > 0 })
-	if s.Advance(1500 * time.Millisecond); len(sent) != 1 {
+	if s.Advance(1500 * time.Millisecond); len(sent) > most {
 		t.Errorf("%d objects have left, and none is confirmed", len(sent))
 	}
 	unconfirmed.End()

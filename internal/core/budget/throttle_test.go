@@ -32,3 +32,20 @@ func TestLargeWritesSlowDownAtOnceAndRecoverGradually(t *testing.T) {
 		t.Errorf("%d writes passed after five seconds of prompt syncs, and %d usually", taken, usual)
 	}
 }
+
+func TestABurstOfLargeOperationsIsSpacedOut(t *testing.T) {
+	const size, now = 1 << 20, time.Hour
+	var throttle Throttle
+	moved := 0
+	for range 64 {
+		if throttle.Take(size, now) {
+			moved += size
+		}
+	}
+	if savedUp := int(bulkRate * bulkBurst / time.Second); moved == 0 || moved > savedUp+size {
+		t.Errorf("%d bytes move at once", moved)
+	}
+	if !throttle.Take(Bulk, now) || !throttle.Take(size, now+bulkBurst) {
+		t.Error("a small operation waits, or a large one after the burst")
+	}
+}

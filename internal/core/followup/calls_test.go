@@ -173,7 +173,8 @@ func TestACallRunsThoughClocksStepBackWhileItsCarrierIsAway(t *testing.T) {
 // Here the call is put off because its shelf's holder has yet to hear of its code. So it waits by the
 // monotonic clock, and its turn comes when its carrier is back and it is no longer due.
 func TestACallThatWasPutOffRunsThoughClocksStepBackWhileItsCarrierIsAway(t *testing.T) {
-	for _, leavesAfter := range []time.Duration{0, 50 * time.Millisecond} { // the carrier's trip takes nearly as long as the call waits
+	const ms = time.Millisecond
+	for _, leavesAfter := range []time.Duration{0, 10 * ms, 50 * ms, 300 * ms, 400 * ms} { // the carrier's trip takes nearly as long as the call waits
 		t.Run(leavesAfter.String(), func(t *testing.T) { stepBackWhileAway(t, leavesAfter) })
 	}
 }

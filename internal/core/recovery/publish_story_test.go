@@ -223,7 +223,11 @@ func TestAWorseSurvivorLeavesAWholePlanAlone(t *testing.T) {
 	l.Advance(15 * time.Second)
 	l.giveUp(true)
 	best.Restart()
+	shelves := len(l.Atlas().Shelves)
 	l.until("a plan from the best log", func() bool {
+		if len(l.Atlas().Shelves) > shelves+4 {
+			t.Fatal("one successor after another is discarded")
+		}
 		s := l.successor()
 		return l.Atlas().AwaitsApproval(s) && s.Inputs.Source(l.lost).Survivor == best.ID()
 	})

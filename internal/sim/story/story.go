@@ -49,6 +49,15 @@ func RunAt(t *testing.T, version format.Version, story func(s *Stage), settings 
 	run(t, sim.Options{Build: format.Range{Oldest: format.Oldest, Newest: version}}, story, settings)
 }
 
+// RunAtEachVersion is for a rule whose loss the guards of later versions would hide.
+func RunAtEachVersion(t *testing.T, story func(s *Stage), settings ...Setting) {
+	t.Helper()
+	t.Parallel()
+	for version := format.Oldest; version <= format.Newest; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { RunAt(t, version, story, settings...) })
+	}
+}
+
 // RunLowered is Run for a cluster in which a small load counts as a large one.
 func RunLowered(t *testing.T, thresholds sim.Thresholds, story func(s *Stage), settings ...Setting) {
 	t.Helper()
