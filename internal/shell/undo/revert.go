@@ -167,12 +167,14 @@ func (r *Revert) gather(ctx context.Context) (map[string]*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The last pages may have had a key's change without an earlier one, from another shelf.
+	var late []client.FeedChange
 	err = history.goOn(ctx, func(c *client.FeedChange) {
-		if k := byName[c.Key]; k != nil && c.Version < k.Last {
-			k.note(c, r.undoes(c))
+		if c.Value = nil; !r.undoes(c) { // only the values that it may restore are kept
+			c.PreviousValue = nil
 		}
+		late = append(late, *c)
 	})
+	r.noteLate(byName, late)
 	maps.DeleteFunc(byName, func(_ string, k *Key) bool { return k.Changes == 0 })
 	switch {
 	case err != nil:
