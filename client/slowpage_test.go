@@ -85,3 +85,20 @@ func TestAPageOfAListingIsWaitedForWhileItKeepsArriving(t *testing.T) {
 		}
 	})
 }
+
+// Bug 1828.
+func TestAReaderOfAFeedGetsPastSilentProxies(t *testing.T) {
+	page := func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"cursor":"next"}`) }
+	for silent, reads := range map[int]int{3: 1, 5: 1, 6: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c := behindSilence{silent, page}.client(t, 10*time.Second)
+			for range reads {
+				if _, err := c.ReadFeed(t.Context(), "orders", client.FeedRead{Cursor: "first"}); err == nil {
+					return
+				}
+				time.Sleep(time.Second)
+			}
+			t.Errorf("%d reads have not got past %d silent proxies", reads, silent)
+		})
+	}
+}
