@@ -35,18 +35,11 @@ func TestAReadAtAVoterHasAWitnessOutsideItsShelf(t *testing.T) {
 // No inquiry waits for the origin, and it may get its answer at any later time.
 func TestAnAnswerOnItsWayToASilentProxyHasAWitness(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		d := doom(s)
-		origin := d.outsider("osaka")
-		story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From == origin })
-		s.Advance(10 * time.Second)
-		d.rollBack = copyDisks(s)
-		story.Intercept(s, reportsOn(d.id))
+		d, origin := doomWithSilent(s, "osaka")
 		late := story.Intercept(s, func(l story.Sent[*wire.Answer]) bool { return l.To == origin })
 		s.Submit(origin.Name, s.WriteOp(d.key, "1"))
 		s.Await("the answer is on its way", func() bool { return len(late.Seen) > 0 })
-		s.Isolate(origin)
-		d.restore()
-		expectNeverStale(s, "tokyo-1", d.key, 15*time.Second)
+		d.expectNoLossWithout(origin)
 	})
 }
 
@@ -76,6 +69,9 @@ func TestAWitnessThatHasRestartedTakesNoParcelThatItHasDenied(t *testing.T) {
 }
 
 func TestNothingElseShowsACommitBeforeItHasAWitness(t *testing.T) {
+	ends := func(call *story.Pending, status object.Status) func() bool {
+		return func() bool { return call.Answered && call.Outcome.Status == status }
+	}
 	for name, begin := range map[string]func(d doomedShelf, voter *sim.Machine) (shown func() bool){
 		"a listing": func(d doomedShelf, voter *sim.Machine) func() bool {
 			names := story.Watch(d.Stage, func(l story.Sent[*wire.NamesResponse]) bool { return l.Message.From == d.id })
@@ -85,6 +81,16 @@ func TestNothingElseShowsACommitBeforeItHasAWitness(t *testing.T) {
 		"a watch": func(d doomedShelf, voter *sim.Machine) func() bool {
 			stream := voter.Watch(d.key)
 			return func() bool { return len(stream.Events) > 0 }
+		},
+		"a rejection": func(d doomedShelf, voter *sim.Machine) func() bool {
+			op := d.WriteOp(d.key, "2")
+			op.Txn, op.Call = nil, &object.Call{Module: "orders", Function: "refuse"}
+			return ends(d.Submit(voter.Name, op), object.Rejected)
+		},
+		"a failed condition": func(d doomedShelf, voter *sim.Machine) func() bool {
+			op := d.WriteOp(d.key, "2")
+			op.Txn.If = []object.Condition{{Version: 99}}
+			return ends(d.Submit(voter.Name, op), object.ConditionFailed)
 		},
 		"a message": func(d doomedShelf, voter *sim.Machine) func() bool {
 			sent := false
@@ -101,7 +107,8 @@ func TestNothingElseShowsACommitBeforeItHasAWitness(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
 				s.Command("osaka-2", atlas.Command{PutEndpoint: &atlas.EndpointChange{Name: "warehouse", URL: "https://warehouse.example.net", Secret: []byte("secret")}})
-				s.Deploy("osaka-2", "orders", "def ship(objects, args, ctx):\n    ctx.send(\"warehouse\", 1)\n")
+				s.Deploy("osaka-2", "orders", "def ship(objects, args, ctx):\n    ctx.send(\"warehouse\", 1)\n"+
+					"def refuse(objects, args, ctx):\n    reject(\"sold out\")\n")
 				d := doom(s)
 				unheard := d.withholdWitnesses()
 				s.Submit("osaka-2", s.WriteOp(d.key, "1"))

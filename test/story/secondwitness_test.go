@@ -31,6 +31,25 @@ func (d doomedShelf) cutPowerAndRestore() {
 	d.restore()
 }
 
+// doomWithSilent is doom, once the atlas calls an outsider of some region silent. No gossip follows the copies.
+func doomWithSilent(s *story.Stage, region string) (d doomedShelf, silent *sim.Machine) {
+	d = doom(s)
+	silent = d.outsider(region)
+	story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From == silent })
+	s.Advance(10 * time.Second)
+	d.rollBack = copyDisks(s)
+	story.Intercept(s, reportsOn(d.id))
+	return d, silent
+}
+
+// expectNoLossWithout restores the voters while a proxy is cut off.
+func (d doomedShelf) expectNoLossWithout(absent *sim.Machine) {
+	d.T.Helper()
+	d.Isolate(absent)
+	d.restore()
+	expectNeverStale(d.Stage, "tokyo-1", d.key, 15*time.Second)
+}
+
 func TestAWriteAtAVoterHasAWitnessOutsideItsShelf(t *testing.T) {
 	for name, origin := range map[string]func(d doomedShelf) string{
 		"the holder":    func(doomedShelf) string { return "osaka-2" },
@@ -65,16 +84,9 @@ func TestAWriteAtAVoterHasAWitnessOutsideItsShelf(t *testing.T) {
 // The atlas has yet to note that the origin is back, so no inquiry would wait for it.
 func TestAWriteAtAProxyThatCountsAsSilentHasAnotherWitness(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		d := doom(s)
-		origin := d.outsider("osaka")
-		story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return l.From == origin })
-		s.Advance(10 * time.Second)
-		d.rollBack = copyDisks(s)
-		story.Intercept(s, reportsOn(d.id))
+		d, origin := doomWithSilent(s, "osaka")
 		s.MustPut(origin.Name, d.key, "1")
-		s.Isolate(origin)
-		d.restore()
-		expectNeverStale(s, "tokyo-1", d.key, 15*time.Second)
+		d.expectNoLossWithout(origin)
 	})
 }
 
