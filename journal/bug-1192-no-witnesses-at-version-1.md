@@ -26,10 +26,14 @@ The last two rows need fields of the atlas (`Entry`, `Sponsor`, `SilentIn`), whi
 A sender also cannot tell its receiver's build, as we had supposed. Relays pass frames on unread, so it has no hello from most receivers, and any may have gone back to the first release.
 That one refuses a frame with an unknown message, and a store with an unknown key. So this was not kept.
 
+**A third attempt: an inquiry that gives up after 2 s,** with marks as in the second. That needs no field of the atlas. In the simulator it mended this bug's story and six others, and broke the third row no longer.
+But a witness that was away for longer was passed over, and a confirmed write was lost as before (`TestRestoredVotersWaitForASilentProxyThatMayKnowBetter`).
+And it ran only with the simulator's check of formats off, which otherwise stops it at the first pong with marks. So it still needs the links and the file below, and was not kept.
+
 **What no design can mend** is a write that only proxies of the first release knew of outside its shelf. They remember nothing, so the restored voters see just what they would after a power cut.
 
 **What is left to try.**
-- Marks on links of their own between later builds, and in a file apart from the log. That would mend the first row, at the price of the third.
+- Marks on links of their own between later builds, and in a file apart from the log. That would mend the first row, at the price of the third or of absent witnesses.
 - Raise the version to 2 once every proxy can follow. That breaks the promise that it rises only on command.
 
 **Test.** `TestAShelfWhoseDisksAllWentBackStopsAtVersion1` is expected to fail.

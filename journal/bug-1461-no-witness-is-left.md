@@ -26,13 +26,24 @@ The half second is a choice, but any other wait fails in the same way for a cut 
 
 ## What has been mended
 [A voter as the only witness](bug-1460-a-voter-is-its-own-witness.md), [a witness that was down when the copies were made](bug-1462-an-old-atlas-excuses-a-witness.md), [one that crashes](bug-1190-a-witness-that-crashes-forgets.md),
-[reads, and witnesses of one region](bug-1680-a-read-at-a-voter-has-no-witness.md), and [late messages](bug-1681-a-late-message-finds-no-doubt.md).
+[reads, and witnesses of one region](bug-1680-a-read-at-a-voter-has-no-witness.md), [late messages](bug-1681-a-late-message-finds-no-doubt.md),
+[moves](bug-1720-a-move-has-no-witness-of-its-giver.md), [feeds and backups](bug-1860-a-feed-shows-a-write-without-a-witness.md), and [couriers](bug-1861-a-courier-answers-a-silent-proxy.md).
 
-## What is left to try
-These follow from reading the code, and are no proven bounds.
-- A change feed or a backup waits for no second witness. It may show a write that was never confirmed, and is then lost.
-- A sender goes by its own atlas to tell whether a proxy counts as silent. That of a courier or a new leader may lag.
-- At most 16 witnesses are asked, and four of a region. Another might have answered.
-- A disk that returns with lost writes after 128 elections can be overwritten, and not set aside. That takes restored voters whose term hardly leapt, or whose logs had older, uncommitted entries in those writes' place.
+A voter also gave up after four proxies of each region, though it might ask 16. Others now fill those places (`TestAVoterAsksAsManyWitnessesAsItMayThoughTheyShareARegion`).
+
+## What is left
+These are no proven bounds.
+
+**A new leader's atlas may lag** behind its predecessor's, and so may not call a receiver silent. Nor does a leader's, if the news comes after it has given the answer to a courier. The answer must then be held up throughout a restore.
+We tried to have every sender wait for a witness, whoever the receiver is. Checkouts at full proxies then took 684 to 727 ms, where 605 are allowed. That was not kept.
+It is left to try a log entry with the version of the atlas that a leader has reported, for which its successor would wait.
+
+**At most 16 witnesses are asked.** In a larger cluster another might have answered. This was not tried: to ask all would be a thousand messages and syncs for each busy shelf and voter, just when proxies are slow.
+
+**A disk that returns with lost writes after about 128 elections** can be overwritten, and not set aside. In a test of the list of terms, a lost entry was always told apart after 100 elections.
+After 127 or more it was not, if the restored voters' term had risen by only one, or if their logs had older entries in that place. We tried to set a log aside whenever the list cannot vouch for it.
+That brought back [bug 1520](bug-1520-many-elections-pass-for-a-loss.md): a sound replica reported a loss, and set its log aside with any erased values. A longer list would only move the limit.
+
+**A keeper of a feed has only its own replica's commits witnessed** ([bug 1860](bug-1860-a-feed-shows-a-write-without-a-witness.md)). By the code, it may have later records for a moment after a restart or a repair.
 
 **Test.** `TestAShelfStopsThoughAllWhoKnewOfAWriteWentBack` is expected to fail.

@@ -11,9 +11,9 @@ The voters are restored from copies, and serve the old value without an error.
 
 **Fix.** From cluster version 3 they all wait (`node/witnessed.go`).
 
-A proxy also asked only the 16 nearest witnesses, which in a large region are all its neighbours. If those were out of reach it went without, though hundreds of others ran. It now takes at most four of a region.
+A proxy also asked only the 16 nearest witnesses, which in a large region are all its neighbours. If those were out of reach it went without, though hundreds of others ran. It now takes four of each region first.
 
-**Tests.** `TestAReadAtAVoterHasAWitnessOutsideItsShelf`, `TestNothingElseShowsACommitBeforeItHasAWitness`, `TestAVoterAmongManySilentNeighboursFindsAWitnessElsewhere`.
+**Tests.** `TestAReadAtAVoterHasAWitnessOutsideItsShelf`, `TestNothingElseShowsACommitBeforeItHasAWitness` (which has rejections too), `TestAVoterAmongManySilentNeighboursFindsAWitnessElsewhere`.
 
 **Cost.** A read or a watch's state at a voter waits for a round trip to the witness and a sync there, if the shelf has committed anything since that proxy last asked. So do a listing and a new message.
 The witness is a neighbour if a region has three proxies, and otherwise often in the next region. `lab/timed` keeps its limits.

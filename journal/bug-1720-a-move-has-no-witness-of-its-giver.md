@@ -30,6 +30,7 @@ By a reading of the code, the same held for the news that a parcel was taken, th
 
 **Cost.** A move to a proxy that votes in the giver waits for a round trip to the witness and a sync there, unless it goes by express and its objects have been at rest. The last row has the cost under overload.
 That test also wants the p99 below half that of reads, which is about 1320 or 1800 ms. Three of the eight rates now miss that, where none did. Its own does not.
+After unrelated changes the same test gave 599 ms, and the eight rates 575 to 599. To leave out the waits for takes, or the requests for express gives, gained nothing beyond that noise.
 
 It also makes [bug 1640](bug-1640-a-retirement-floods-narrow-links.md) worse. Two large parcels that a window lets go are now released together, and fill a link of 2 Mbit/s for twice as long.
 Over 30 s of that bug's story, a write ends as unknown with nine seeds of ten, where it did with three.

@@ -197,21 +197,31 @@ func (p *process) askKeeper(ask changefeed.Ask, done func(*changefeed.Answer)) {
 	})
 }
 
-// answerKeeper calls back once the core has given the proofs that a question needs, or has had its time for them.
+// answerKeeper calls back once the core has given the proofs and witnesses that a question needs, or has had its time for them.
 func (p *process) answerKeeper(from object.ProxyID, q *changefeed.Question, done func(*changefeed.Answer)) {
-	shelves, proofs := p.feeds.keeper.ToProve(q), changefeed.Proofs{}
-	answer := sync.OnceFunc(func() { done(proofs.Limit(q, p.feeds.keeper.Answer(p.atlas, from, q, p.feedTime()))) })
-	if len(shelves) == 0 {
-		answer()
+	forShelves(p, p.feeds.keeper.ToProve(q), changefeed.ProofPatience, (*node.Node).ProveFeedEnd, func(proofs map[object.ShelfID]atlas.Version) {
+		answer := changefeed.Proofs(proofs).Limit(q, p.feeds.keeper.Answer(p.atlas, from, q, p.feedTime()))
+		forShelves(p, answer.ToWitness(q), changefeed.WitnessPatience, (*node.Node).AwaitWitness, func(witnessed map[object.ShelfID]bool) {
+			done(answer.OnlyWitnessed(q, witnessed))
+		})
+	})
+}
+
+// forShelves asks the core about several shelves at once, and calls back with the results that come in time.
+func forShelves[T any](p *process, shelves []object.ShelfID, timeout time.Duration, ask func(*node.Node, object.ShelfID, func(T)), done func(map[object.ShelfID]T)) {
+	results, left := map[object.ShelfID]T{}, len(shelves)
+	end := sync.OnceFunc(func() { done(results) })
+	if left == 0 {
+		end()
 		return
 	}
-	p.after(changefeed.ProofPatience, answer)
+	p.after(timeout, end)
 	for _, id := range shelves {
 		p.accept(input{call: func(core *node.Node) {
-			core.ProveFeedEnd(id, func(proof atlas.Version) {
-				proofs[id] = proof
-				if len(proofs) == len(shelves) {
-					p.after(0, answer)
+			ask(core, id, func(result T) {
+				results[id] = result
+				if left--; left == 0 {
+					p.after(0, end)
 				}
 			})
 		}})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -123,4 +124,69 @@ func TestNothingElseShowsACommitBeforeItHasAWitness(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFeedShowsNoChangeBeforeItHasAWitness(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		s.CheckFeeds()
+		feed := s.CreateFeed(atlas.Feed{Name: "all", Keep: time.Hour, MaxBytes: 1 << 30})
+		var consumers []*sim.Consumer
+		for range 10 {
+			consumers = append(consumers, s.Consume(feed, sim.ConsumerOptions{Since: changefeed.Oldest}))
+		}
+		shown := func() bool {
+			return slices.ContainsFunc(consumers, func(k *sim.Consumer) bool { return k.Changes > 0 })
+		}
+		s.Advance(3 * time.Second)
+		unheard := d.withholdWitnesses()
+		s.Submit("osaka-2", s.WriteOp(d.key, "1"))
+		if s.Advance(480 * time.Millisecond); shown() {
+			t.Fatal("only voters know of what it shows")
+		}
+		unheard.End()
+		s.Await("it is shown", shown)
+	})
+}
+
+// A feed's snapshot is read from the same parts.
+func TestABackupGetsNoPartBeforeItHasAWitness(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		unheard, backup := d.withholdWitnesses(), s.StartBackup(time.Second)
+		s.Await("the cut is announced", func() bool { return len(s.Atlas().Cuts) > 0 })
+		holder, cut := s.Machine("osaka-2").Core(), s.Atlas().Cuts[0].Number
+		s.Await("the holder has a part", func() bool { return holder.Stats().Parts > 0 })
+		if s.Advance(400 * time.Millisecond); holder.Part(cut, d.id) != nil {
+			t.Fatal("only voters know of what it shows")
+		}
+		unheard.End()
+		s.Await("the backup", func() bool { return backup.Done })
+	})
+}
+
+// Only the holder's atlas is sure to be as new as the one by which an inquiry excuses the origin.
+func TestACourierWithAnOldAtlasAnswersNoSilentProxyWithoutAWitness(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		couriers := slices.DeleteFunc(votersOf(s, s.Shelf("osaka-2")), func(m *sim.Machine) bool { return m.Region == "osaka" })
+		lags := story.Intercept(s, func(l story.Sent[wire.Message]) bool {
+			switch l.Message.(type) {
+			case *atlas.Atlas, *atlas.Delta:
+				return slices.Contains(couriers, l.To)
+			}
+			return false
+		})
+		d, origin := doomWithSilent(s, "frankfurt")
+		if !lags.Any() || s.Atlas().Proxy(origin.ID()).SilentIn == 0 {
+			t.Fatal("the couriers have missed no news of a silent origin")
+		}
+		late := story.Intercept(s, func(l story.Sent[*wire.Answer]) bool { return l.To == origin })
+		unheard := d.withholdWitnesses()
+		s.Submit(origin.Name, s.WriteOp(d.key, "1"))
+		if s.Advance(450 * time.Millisecond); late.Any() {
+			t.Fatal("only voters know of the answer that is on its way")
+		}
+		unheard.End()
+		s.Await("the answer", late.Any)
+	})
 }

@@ -163,7 +163,7 @@ func (c *courier) backOff(region atlas.RegionID, d time.Duration) {
 // found no room, no later one does, so that no request overtakes the objects that travel with it.
 func (c *courier) batchFor(to object.ProxyID, size int) *courierBatch {
 	best, gain := c.bestCourier(c.env.RegionOf(to))
-	if gain < leastGain {
+	if gain < leastGain || c.needsWitness(to) {
 		return nil
 	}
 	c.pipeline.batch() // nextBytes lasts as long as this entry
@@ -181,6 +181,13 @@ func (c *courier) batchFor(to object.ProxyID, size int) *courierBatch {
 	b := &courierBatch{courier: best, gain: gain}
 	c.next = append(c.next, b)
 	return b
+}
+
+// needsWitness reports whether messages to a proxy must wait for a witness, since an inquiry might not wait for that proxy.
+// A courier's atlas may be too old to say so.
+func (c *courier) needsWitness(to object.ProxyID) bool {
+	p := c.env.View.Proxy(to)
+	return p != nil && p.SilentIn != 0 && c.env.View.Format.InUse >= wire.SecondWitnessSince
 }
 
 // bestCourier finds the replica that would get a message to a region soonest, and by how much.

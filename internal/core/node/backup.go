@@ -9,9 +9,19 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Part returns a shelf's part of a cut, or nil if this proxy has none.
+// Part returns a shelf's part of a cut, or nil if this proxy has none, or its marker has no witness yet.
 func (n *Node) Part(cut atlas.Version, shelf object.ShelfID) *backup.Part {
-	return n.replicas.parts.Find(cut, shelf)
+	if part := n.replicas.parts.Find(cut, shelf); part != nil && n.witness.covers(shelf, part.CapturedAt) {
+		return part
+	}
+	return nil
+}
+
+// witnessParts finds witnesses for new parts, before anybody asks for those.
+func (r *replicaSet) witnessParts() {
+	for shelf, part := range r.parts.All {
+		r.witness.covers(shelf, part.CapturedAt)
+	}
 }
 
 // Restore loads some objects, at least one, for the restore with some ID.

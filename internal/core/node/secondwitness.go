@@ -19,7 +19,7 @@ const (
 	witnessPatience = 500 * time.Millisecond
 	// maxWitnessesAsked is reached well within that time.
 	maxWitnessesAsked = 16
-	// witnessesPerRegion keeps the fault of one region from taking all who are asked.
+	// witnessesPerRegion keeps the fault of one region from taking all who are asked. More of it only fill the places that are left.
 	witnessesPerRegion = 4
 )
 
@@ -105,15 +105,21 @@ func (s *secondWitness) candidates(id object.ShelfID) (ids []object.ProxyID) {
 	if reliableWitness(view, view.Proxy(s.env.Self), members) {
 		return nil
 	}
+	var further []object.ProxyID // beyond their regions' shares
 	inRegion := map[atlas.RegionID]int{}
 	for i := range view.Proxies {
 		p := &view.Proxies[(i+int(s.env.Self))%len(view.Proxies)]
-		if inRegion[p.Region] < witnessesPerRegion && p.State == atlas.Up && reliableWitness(view, p, members) {
+		switch {
+		case p.State != atlas.Up || !reliableWitness(view, p, members):
+		case inRegion[p.Region] < witnessesPerRegion:
 			inRegion[p.Region]++
 			ids = append(ids, p.ID)
+		case len(further) < maxWitnessesAsked:
+			further = append(further, p.ID)
 		}
 	}
 	slices.SortStableFunc(ids, func(a, b object.ProxyID) int { return cmp.Compare(s.env.OneWay(a), s.env.OneWay(b)) })
+	ids = append(ids, further...)
 	return ids[:min(len(ids), maxWitnessesAsked)]
 }
 

@@ -32,7 +32,8 @@ func TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked(t *testing.T) 
 	}
 }
 
-func TestAVoterAmongManySilentNeighboursFindsAWitnessElsewhere(t *testing.T) {
+// crowdedSecondWitness has many neighbours, and four other proxies.
+func crowdedSecondWitness() *secondWitness {
 	f := newFixture()
 	a := f.View.Edit()
 	a.Format, a.Shelves = format.At(wire.SecondWitnessSince), []atlas.Shelf{{ID: 1}}
@@ -41,8 +42,12 @@ func TestAVoterAmongManySilentNeighboursFindsAWitnessElsewhere(t *testing.T) {
 		a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(len(a.Proxies) + 1)})
 	}
 	f.Adopt(atlas.NewView(a))
-	s := secondWitness{env: f.Env, suspected: f.Near}
-	if asked := s.asked(s.shelf(1)); len(asked) != 1 || f.Near(asked[0]) {
+	return &secondWitness{env: f.Env, suspected: f.Near}
+}
+
+func TestAVoterAmongManySilentNeighboursFindsAWitnessElsewhere(t *testing.T) {
+	s := crowdedSecondWitness()
+	if asked := s.asked(s.shelf(1)); len(asked) != 1 || s.env.Near(asked[0]) {
 		t.Errorf("it asks %v", asked)
 	}
 }
@@ -57,5 +62,12 @@ func BenchmarkMarkOfAnAnswer(b *testing.B) {
 	}
 	if w.Mark(1).Index == 0 {
 		b.Fatal("no mark was noted")
+	}
+}
+
+func TestAVoterAsksAsManyWitnessesAsItMayThoughTheyShareARegion(t *testing.T) {
+	s := crowdedSecondWitness()
+	if candidates := s.shelf(1).candidates; len(candidates) != maxWitnessesAsked {
+		t.Errorf("it would give up after %v", candidates)
 	}
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // News of a commit waits for a secondWitness in one of three places: an answer at its origin (confirm), other
-// messages at their sender (delays), and a message to an endpoint before it is tried (whenWitnessed).
+// messages at their sender (delays), and what leaves by the shell before that may have it (whenWitnessed): a message to an endpoint,
+// a feed's records, or a part of a cut.
 
 // confirm releases an answer for use at this proxy, once all that it shows has its witnesses. With no room to wait, it releases nil.
 func (w *witness) confirm(a *wire.Answer, release func(*wire.Answer)) {
@@ -115,6 +116,12 @@ func (w *witness) whenWitnessed(id object.ShelfID, at time.Duration, done func(b
 	} else if held := w.second.hold(mark, 0, release); !held {
 		done(false)
 	}
+}
+
+// covers reports whether all that a shelf had committed here by some time has a witness. If not, it has one asked.
+func (w *witness) covers(id object.ShelfID, at time.Duration) (witnessed bool) {
+	w.whenWitnessed(id, at, func(found bool) { witnessed = found })
+	return witnessed
 }
 
 // payloadOf is about the size of a message.

@@ -21,6 +21,8 @@ func (masked) MaskPage(context.Context, *changefeed.Page) error { return nil }
 
 type oneFeed struct{ Proxy }
 
+func (oneFeed) AwaitWitness(object.ShelfID, time.Duration) bool { return true }
+
 func (oneFeed) Atlas() *atlas.Atlas {
 	return &atlas.Atlas{Version: 9, Feeds: []atlas.Feed{{ID: 7, Keep: time.Hour, MaxBytes: 1 << 20}}, Shelves: []atlas.Shelf{{ID: 1, Voters: []object.ProxyID{1}}}}
 }

@@ -36,6 +36,8 @@ type Proxy interface {
 	NewestAtlas(timeout time.Duration) node.CommandResult
 	// ProveFeedEnd is that of node.Node, and gives 0 at the timeout.
 	ProveFeedEnd(shelf object.ShelfID, timeout time.Duration) atlas.Version
+	// AwaitWitness is that of node.Node, and gives false at the timeout.
+	AwaitWitness(shelf object.ShelfID, timeout time.Duration) bool
 }
 
 // Erasures is erasure.Service.
@@ -181,19 +183,26 @@ func (s *Service) Answer(from object.ProxyID, encoded []byte) []byte {
 }
 
 func (s *Service) answer(from object.ProxyID, q *changefeed.Question) *changefeed.Answer {
+	proofs := forShelves(s.keeper.ToProve(q), changefeed.ProofPatience, s.Proxy.ProveFeedEnd)
+	answer := changefeed.Proofs(proofs).Limit(q, s.keeper.Answer(s.Proxy.Atlas(), from, q, s.Now()))
+	return answer.OnlyWitnessed(q, forShelves(answer.ToWitness(q), changefeed.WitnessPatience, s.Proxy.AwaitWitness))
+}
+
+// forShelves asks the core about several shelves at once.
+func forShelves[T any](shelves []object.ShelfID, timeout time.Duration, ask func(object.ShelfID, time.Duration) T) map[object.ShelfID]T {
 	var mu sync.Mutex
-	var proving sync.WaitGroup
-	proofs := changefeed.Proofs{}
-	for _, id := range s.keeper.ToProve(q) {
-		proving.Go(func() {
-			proof := s.Proxy.ProveFeedEnd(id, changefeed.ProofPatience)
+	var asking sync.WaitGroup
+	results := map[object.ShelfID]T{}
+	for _, id := range shelves {
+		asking.Go(func() {
+			result := ask(id, timeout)
 			mu.Lock()
 			defer mu.Unlock()
-			proofs[id] = proof
+			results[id] = result
 		})
 	}
-	proving.Wait()
-	return proofs.Limit(q, s.keeper.Answer(s.Proxy.Atlas(), from, q, s.Now()))
+	asking.Wait()
+	return results
 }
 
 func encode(b []byte, m msgp.Marshaler) []byte {

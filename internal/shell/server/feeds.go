@@ -12,6 +12,11 @@ func (b backend) ProveFeedEnd(shelf object.ShelfID, timeout time.Duration) atlas
 	return proof
 }
 
+func (b backend) AwaitWitness(shelf object.ShelfID, timeout time.Duration) bool {
+	witnessed, _ := askWithin(b.loop, maxRequests, timeout, func(done func(bool)) { b.core.AwaitWitness(shelf, done) })
+	return witnessed
+}
+
 func (b backend) LastVersion(key object.Key, timeout time.Duration) (_ object.Version, known bool) {
 	type answer struct {
 		version object.Version
