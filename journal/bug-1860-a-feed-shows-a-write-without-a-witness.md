@@ -5,6 +5,7 @@ State: fixed
 Found by: a reading of [the bound on old disks](bug-1461-no-witness-is-left.md)
 
 **How it showed.** In the simulator, while no witness heard of a shelf's commits, a consumer got the change and a backup got its part. Voters that were restored then would have gone on without that write.
+On six real proxies whose only witness was paused for 0.35 s, a feed showed a write after 0.04 s. It now does after 0.36 s.
 
 **Cause.** Both leave by the shell, from any replica, and so passed none of the core's waits for [a second witness](bug-1460-a-voter-is-its-own-witness.md).
 

@@ -18,6 +18,18 @@ func (r *Relay) CarriesParcel() bool {
 	return parcel || len(r.Message) > 0 && r.Message[0] == kindOf[reflect.TypeFor[*Parcel]()]
 }
 
+// OpenMarked is Open, with the relay's mark in a message that was made before its entry had an index.
+// That goes into a copy, since the sender may still have the message.
+func (r *Relay) OpenMarked() (Message, error) {
+	m, err := r.Open()
+	if mark, _ := MarkOf(m); err == nil && mark != nil && mark.Index == 0 {
+		m = Again(m)
+		mark, _ = MarkOf(m)
+		*mark = r.Mark
+	}
+	return m, err
+}
+
 // withRelayed returns m, or a copy in which the messages of its relays are encoded. It overwrites scratch.
 func withRelayed(m Message, scratch []byte) Message {
 	switch m := m.(type) {

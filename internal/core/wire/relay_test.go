@@ -3,6 +3,9 @@ package wire
 import (
 	"bytes"
 	"testing"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 func TestARelayIsTheSameWheneverItsMessageIsEncoded(t *testing.T) {
@@ -20,5 +23,20 @@ func TestARelayIsTheSameWheneverItsMessageIsEncoded(t *testing.T) {
 	}
 	if late[0].Message != nil {
 		t.Error("encoding has changed a relay, which the core may still be reading")
+	}
+}
+
+func TestARelayMarksOnlyTheReceiversCopy(t *testing.T) {
+	for _, sent := range []Message{&Answer{}, &Parcel{Parcel: &shelf.Parcel{}}} {
+		relay := NewRelay(1, 2, sent)
+		relay.Mark = object.Mark{Shelf: 1, Term: 2, Index: 3}
+		received, err := relay.OpenMarked()
+		if err != nil {
+			t.Fatal(err)
+		}
+		theirs, _ := MarkOf(received)
+		if ours, _ := MarkOf(sent); *theirs != relay.Mark || ours.Index != 0 {
+			t.Errorf("the receiver's %T has the mark %v, and the sender's %v", sent, *theirs, *ours)
+		}
 	}
 }
