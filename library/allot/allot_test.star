@@ -328,3 +328,17 @@ def test_a_hold_ends_after_its_closed_allotment_is_deleted(t):
         open_again(t, percent = 0)  # which makes an allotment that never opens
     t.advance(seconds = 20)
     t.equal([t.get(BLOCK)["free"], t.get(BLOCK)["held"], t.get(cart("sydney"))["holds"]], [SEATS, 0, {}])
+
+def test_a_timer_ends_no_hold_of_another_block_that_has_its_id(t):
+    other = "event/7/block/1@osaka"
+    hold(t, "sydney", seats = 2)
+    hers = t.get(cart("sydney"))
+    part = {"count": 1, "seats": [1]}
+    elsewhere = {other: part | {"reserves": {id: part for id in hers["holds"][BLOCK]["reserves"]}}}
+    t.put(cart("sydney"), hers | {"holds": elsewhere | hers["holds"]})  # as after a reserve that named its block first
+    if t.choice([True, False]):
+        t.call("allot.close_block", write = [BLOCK])
+        t.advance()
+        t.delete(allotment("sydney"))
+    t.advance(seconds = 30)
+    t.equal([t.get(cart("sydney"))["holds"], t.get(BLOCK)["held"]], [elsewhere, 0])
