@@ -31,9 +31,13 @@ Backups, and whatever a consumer has copied, still have the values. See docs/era
 		if err := awaitCalls(ctx, c, calls, keys); err != nil {
 			return err
 		}
+		atOnce, err := undo.ErasuresAtOnce(ctx, c, len(keys))
+		if err != nil {
+			return err
+		}
 		begun := make([]client.Erasure, len(keys))
 		var all errgroup.Group
-		all.SetLimit(8)
+		all.SetLimit(atOnce)
 		for i, key := range keys {
 			all.Go(func() (err error) {
 				if begun[i], err = undo.Erase(ctx, c, key, calls); err != nil {

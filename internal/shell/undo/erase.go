@@ -16,6 +16,9 @@ import (
 // deleteTries is how often in a row a key may change between the look for its calls and its delete.
 const deleteTries = 8
 
+// erasuresAtOnce hides the waits for the atlas and for feeds.
+const erasuresAtOnce = 8
+
 var errBusyKey = errors.New("it was not erased, since it keeps being written, and any write may add a follow-up that needs it. Stop its writer, and erase it again")
 
 // Erase deletes a key once no follow-up needs it, and begins the erasure of all the values that it has had.
@@ -46,6 +49,16 @@ func Erase(ctx context.Context, c *client.Client, key string, wait CallWait) (cl
 		}
 		return c.BeginErasure(ctx, key, max(last, seen.version, fed))
 	}
+}
+
+// ErasuresAtOnce says how many calls of Erase may run side by side, for some number of keys.
+// Unless there is room for all, that is one: several would each count on the last place, and delete their keys.
+func ErasuresAtOnce(ctx context.Context, c *client.Client, keys int) (int, error) {
+	all, err := c.Erasures(ctx)
+	if len(all.UnderWay)+keys > atlas.MaxErasures {
+		return 1, err
+	}
+	return erasuresAtOnce, err
 }
 
 // prepareErasure fails if the erasure would be refused, which must be known before the delete.

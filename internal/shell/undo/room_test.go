@@ -29,3 +29,17 @@ func TestAKeyIsNotDeletedIfItsErasureHasNoRoom(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 }
+
+// Bug 1845.
+func TestKeysTakeTurnsIfTheirErasuresDoNotAllHaveRoom(t *testing.T) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /v1/erasures", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(client.Erasures{UnderWay: make([]client.Erasure, atlas.MaxErasures-3)})
+	})
+	c := serve(t, routes)
+	for keys, want := range map[int]int{3: erasuresAtOnce, 4: 1} {
+		if got, err := ErasuresAtOnce(t.Context(), c, keys); got != want || err != nil {
+			t.Errorf("of %d keys, %d are erased at once, with %v", keys, got, err)
+		}
+	}
+}
