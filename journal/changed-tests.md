@@ -613,4 +613,10 @@ A run of all breakages at 78e9e8e3 found these. None was dropped, each is caught
 | "An entry from a carrier's earlier stay replaces the current one" | Its story's two moments missed the race | It has five |
 | "Large operations are not spaced out", and "a permit's end goes by its own shelf's clocks alone" | Not traced | Unit tests, which show that each rule is there, but not that a cluster needs it |
 | "A plan is discarded for a voter with a worse log" | Its test ran out of time | That fails as soon as five successors have been discarded |
-| Four others | They no longer compiled | They follow their lines |
+| "A shelf that cannot tell the time takes no writes" | Its dead voter was replaced, after which the clocks had a median | `TestAShelfWhoseClocksAllDisagreeTakesWrites` holds the replacement back |
+| Three of a group's time, and two of the atlas's | Not traced. Some stories may have lost their dead voters in the same way | Unit tests of a group and of `clockSync` |
+| "A proxy that was paused reports an outage" | It had probably been planned away as a voter by the end of its pause | Its story also has a shorter pause, and no heartbeat is under way |
+| Two of operations that wait for a stranded shelf | Origins now doubt their arrows, and refuse first | A story whose origins hear of no outage. It catches both by the fight over another object. No test shows the warning itself to be needed |
+| "Two regions keep only the voters that they had" | Version 3 does without removed voters | Its story has a case at version 2 |
+| "A wave is refused like impatient clients" | The refused came back in time by chance | Its story has three lengths, with the same pace and deadline |
+| Seven others | They no longer compiled | They follow their lines |

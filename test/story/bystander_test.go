@@ -139,28 +139,42 @@ func TestAttemptsEndOnceTheAtlasTellsOfAShelfWithNoVoterLeft(t *testing.T) {
 }
 
 func TestOperationsThatWaitForAStrandedObjectDoNotFightOverTheirOthers(t *testing.T) {
-	story.Run(t, func(s *story.Stage) {
-		stuck, contested := s.Create("frankfurt-2"), s.Create("seoul-2")
-		origins := []string{"seoul-1", "seoul-2", "seoul-3"}
-		var writes []map[object.Key]string
-		for _, at := range origins {
-			// Without an arrow it would be refused at once, and without objects of its own it would wait where the others do.
-			s.Expect(at, stuck, "0")
-			s.Expect(at, contested, "0")
-			writes = append(writes, map[object.Key]string{stuck: "1", contested: "1", s.Create(at): "1", s.Create(at): "1"})
-		}
-		story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "seoul" })
-		moveTo(s, "osaka-3", stuck)
-		silence(s, "osaka-3")
-		s.Advance(4 * time.Second)
-		for i, at := range origins {
-			s.Submit(at, s.Write(writes[i]))
-		}
-		s.Advance(500 * time.Millisecond)
-		parcels := story.Watch(s, story.Carries(contested))
-		s.Advance(2500 * time.Millisecond)
-		if len(parcels.Seen) > 3 {
-			t.Errorf("the other object has moved %d times", len(parcels.Seen))
-		}
-	}, story.Pull)
+	story.Run(t, func(s *story.Stage) { waitBesideAStrandedObject(s, false) }, story.Pull)
+}
+
+func TestOperationsDoNotFightBesideAStrandedObjectThatTheirOriginsKnowNothingOf(t *testing.T) {
+	story.Run(t, func(s *story.Stage) { waitBesideAStrandedObject(s, true) }, story.Pull)
+}
+
+// keepOutagesFrom has a region hear of no stranded shelf but from answers. Its origins would otherwise doubt their arrows, and refuse.
+func keepOutagesFrom(s *story.Stage, region string) {
+	story.Intercept(s, func(l story.Sent[*wire.Outage]) bool { return l.To.Region == region })
+}
+
+func waitBesideAStrandedObject(s *story.Stage, uninformed bool) {
+	stuck, contested := s.Create("frankfurt-2"), s.Create("seoul-2")
+	origins := []string{"seoul-1", "seoul-2", "seoul-3"}
+	var writes []map[object.Key]string
+	for _, at := range origins {
+		// Without an arrow it would be refused at once, and without objects of its own it would wait where the others do.
+		s.Expect(at, stuck, "0")
+		s.Expect(at, contested, "0")
+		writes = append(writes, map[object.Key]string{stuck: "1", contested: "1", s.Create(at): "1", s.Create(at): "1"})
+	}
+	story.Intercept(s, func(l story.Sent[*wire.ArrowUpdate]) bool { return l.To.Region == "seoul" })
+	moveTo(s, "osaka-3", stuck)
+	if uninformed {
+		keepOutagesFrom(s, "seoul")
+	}
+	silence(s, "osaka-3")
+	s.Advance(4 * time.Second)
+	for i, at := range origins {
+		s.Submit(at, s.Write(writes[i]))
+	}
+	s.Advance(500 * time.Millisecond)
+	parcels := story.Watch(s, story.Carries(contested))
+	s.Advance(2500 * time.Millisecond)
+	if len(parcels.Seen) > 3 {
+		s.T.Errorf("the other object has moved %d times", len(parcels.Seen))
+	}
 }

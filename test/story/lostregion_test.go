@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -20,10 +22,14 @@ func TestARollingRestartLongAfterARegionWasLostNeedsNoOperator(t *testing.T) {
 	if testing.Short() {
 		t.Skip("make test-all runs this")
 	}
-	for _, lost := range []string{"osaka", "tokyo", "seoul"} {
-		t.Run(lost, func(t *testing.T) {
+	for _, c := range []struct {
+		lost    string
+		version format.Version
+	}{{"osaka", format.Newest}, {"tokyo", format.Newest}, {"seoul", format.Newest}, {"osaka", 2}} { // version 2 cannot do without a removed voter
+		lost := c.lost
+		t.Run(fmt.Sprint(lost, " at version ", c.version), func(t *testing.T) {
 			t.Parallel()
-			s := story.Sized(t, 3, 3)
+			s := story.SizedAt(t, c.version, 3, 3)
 			keys, _ := objectOnEveryShelf(s)
 			for _, m := range s.In(lost) {
 				m.Kill()

@@ -158,13 +158,20 @@ func TestAnObjectDoesNotFollowItsUserToAShelfThatItsHolderCannotReach(t *testing
 }
 
 func TestAProxyThatWasPausedReportsNoOutage(t *testing.T) {
+	for _, pause := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) { reportNoOutageAfter(t, pause) })
+	}
+}
+
+func reportNoOutageAfter(t *testing.T, pause time.Duration) {
 	story.Run(t, func(s *story.Stage) {
 		id := s.Shelf("osaka-3")
 		paused := s.MachineOf(s.Atlas().Shelf(id).Voters[4])
 		unread := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return l.To == paused })
 		reports := story.Watch(s, func(l story.Sent[*wire.Outage]) bool { return l.From == paused && l.Message.Shelf == id })
+		s.Advance(200 * time.Millisecond) // or it would wake to the heartbeats that were on their way
 		paused.Pause()
-		s.Advance(2500 * time.Millisecond)
+		s.Advance(pause)
 		paused.Resume()
 		s.Advance(100 * time.Millisecond)
 		unread.End()

@@ -133,6 +133,12 @@ func TestAWaveYieldsWhileClientsOfItsObjectAreHeldBack(t *testing.T) {
 }
 
 func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
+	for _, busyFor := range []time.Duration{4 * time.Second, 6 * time.Second, 8 * time.Second} {
+		t.Run(busyFor.String(), func(t *testing.T) { slowAWave(t, busyFor) })
+	}
+}
+
+func slowAWave(t *testing.T, busyFor time.Duration) {
 	story.Run(t, func(base *story.Stage) {
 		s := stage{base}
 		s.Deploy("osaka-1", "jobs", source)
@@ -141,8 +147,8 @@ func TestAWaveSlowsDownForABusyHolder(t *testing.T) {
 			s.plan("virginia-2", plan{In: 2, Write: keys(block), Times: 64}, maker)
 		}
 		relieve := s.reportFull("virginia-2", longWait)
-		s.Advance(4 * time.Second)
-		if ran := s.number(block); ran == 0 || ran > 100 {
+		s.Advance(busyFor)
+		if ran := s.number(block); ran == 0 || ran > 25*int(busyFor/time.Second) {
 			t.Errorf("%d have run on a busy holder", ran)
 		}
 		relieve()

@@ -99,3 +99,14 @@ func TestATimeThatGoesBackIsDoubtedForAWhile(t *testing.T) {
 		t.Error("the groups are never believed")
 	}
 }
+
+// After a pause the groups tell the time from before it.
+func TestTheLatestTimeRunsOnFromTheAtlassThoughTheGroupsTellAnOldOne(t *testing.T) {
+	f := newFixture()
+	f.View.Past = noon
+	f.Adopt(f.View)
+	f.Now += time.Hour
+	if latest := hearing(f, noon).latest(); latest != noon+hour {
+		t.Errorf("an hour after noon, it may be %d ms after noon at the latest", latest-noon)
+	}
+}

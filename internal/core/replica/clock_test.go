@@ -94,3 +94,41 @@ func TestALeaderDoesNotPassOnItsTimeFromBeforeAFreeze(t *testing.T) {
 		t.Errorf("the time is known before the freeze: %v, and after it: %v", before, after)
 	}
 }
+
+// expectEpoch insists that a replica knows its group's time, and that this is the true one.
+func (g *group) expectEpoch(n id) {
+	g.Helper()
+	epoch, known := g.node(n).Epoch()
+	if off := time.Duration(epoch) * time.Millisecond; !known || off.Abs() > time.Second {
+		g.Fatalf("replica %d knows the time: %t, and is off by %v", n, known, off)
+	}
+}
+
+func TestTwoClocksOfABareQuorumThatCreepAwayLeaveTheGroupsTimeBehind(t *testing.T) {
+	for name, step := range map[string]time.Duration{"fast": 200 * time.Millisecond, "slow": -200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			g := five(t)
+			g.run(time.Minute) // so that no clock shows a time before zero
+			g.isolate(4, 5)
+			for range 50 {
+				g.node(2).wallError += step
+				g.node(3).wallError += step
+				g.run(100 * time.Millisecond)
+			}
+			g.expectEpoch(1)
+		})
+	}
+}
+
+func TestAFollowerLearnsTheTimeFromItsLeaderAndNotFromLateCopies(t *testing.T) {
+	g := five(t)
+	old := g.watch(func(p packet) bool { return p.from == 1 && p.to == 2 })
+	g.run(time.Second)
+	old.end()
+	g.run(5 * time.Second)
+	for range 15 {
+		g.deliver(2, old.seen)
+		g.step()
+		g.expectEpoch(2)
+	}
+}
