@@ -5,47 +5,111 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-// One proxy is not restored. It has missed the move, but knows enough of the taker to stop that until a newer disk is back.
-func TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject(t *testing.T) {
-	if knownbug.Fails(t, 1801, "has two copies") {
-		return
+// forgottenMove is a cluster of which all proxies but one have been restored to before an object left the doomed shelf.
+// That one votes in the giver. It has missed the move, but knows enough of the taker to stop that.
+type forgottenMove struct {
+	doomedShelf
+	taker    object.ShelfID
+	restored []*sim.Machine
+	newer    map[*sim.Machine]func()
+}
+
+func forgetMove(s *story.Stage) forgottenMove {
+	f := forgottenMove{doomedShelf: doom(s), taker: s.Shelf("virginia-2")}
+	outside := func(m *sim.Machine) bool { return m.Region != "osaka" && !slices.Contains(votersOf(s, f.taker), m) }
+	kept := f.voters[slices.IndexFunc(f.voters, outside)]
+	f.restored = slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m == kept })
+	s.MustPut("virginia-2", s.Create("virginia-2"), "1")
+	s.Advance(3 * time.Second)
+
+	heal := s.Isolate(kept)
+	s.MustPut("virginia-2", f.key, "1")
+	f.newer = copyDisks(s)
+	for _, m := range f.restored {
+		f.rollBack[m]()
 	}
+	s.Advance(time.Second)
+	heal()
+	for _, m := range f.restored {
+		m.Restart()
+	}
+	s.Advance(10 * time.Second)
+	f.expectCause(f.taker, diagnosis.OldDisks)
+	return f
+}
+
+func (f forgottenMove) expectCause(id object.ShelfID, cause diagnosis.Cause) {
+	f.T.Helper()
+	if outage := outageOf(f.Stage, id); outage.Cause != string(cause) {
+		f.T.Fatalf("of shelf %d, the status says %+v", id, outage)
+	}
+}
+
+func (f forgottenMove) giveBack(machines ...*sim.Machine) {
+	for _, m := range machines {
+		f.newer[m]()
+		m.Restart()
+	}
+	f.Advance(10 * time.Second)
+}
+
+func (f forgottenMove) expectOneCopy() {
+	f.T.Helper()
+	f.Expect("osaka-2", f.key, "1")
+	f.MustPut("osaka-2", f.key, "2")
+	f.Expect("virginia-2", f.key, "2")
+}
+
+func TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject(t *testing.T) {
+	for name, first := range map[string]func(f forgottenMove) *sim.Machine{
+		"the taker's holder": func(f forgottenMove) *sim.Machine { return f.Machine("virginia-2") },
+		"a follower that has not heard from the giver": func(f forgottenMove) *sim.Machine {
+			voters := votersOf(f.Stage, f.taker)
+			return voters[slices.IndexFunc(voters, func(m *sim.Machine) bool {
+				return m.Region == "virginia" && m.Name != "virginia-2" && !slices.Contains(f.voters, m)
+			})]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				f := forgetMove(s)
+				f.giveBack(first(f))
+				expectNeverStale(s, "osaka-2", f.key, 5*time.Second)
+				f.expectCause(f.id, diagnosis.OldDisks)
+				f.giveBack(f.Machine("osaka-2"))
+				f.expectOneCopy()
+			}, story.Pull)
+		})
+	}
+}
+
+func TestRestartedVotersWaitForAShelfOnOldDisksAndThenLoseNothing(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		d, taker := doom(s), s.Shelf("virginia-2")
-		outside := func(m *sim.Machine) bool { return m.Region != "osaka" && !slices.Contains(votersOf(s, taker), m) }
-		kept := d.voters[slices.IndexFunc(d.voters, outside)]
-		others := slices.DeleteFunc(slices.Clone(s.Machines()), func(m *sim.Machine) bool { return m == kept })
-		s.MustPut("virginia-2", s.Create("virginia-2"), "1")
-		s.Advance(3 * time.Second)
+		f := forgetMove(s)
+		f.expectCause(f.id, diagnosis.NoPartner)
+		f.giveBack(f.restored...)
+		f.expectOneCopy()
+	}, story.Pull)
+}
 
-		heal := s.Isolate(kept)
-		s.MustPut("virginia-2", d.key, "1")
-		newer := s.Machine("virginia-2").Backup()
-		for _, m := range others {
-			d.rollBack[m]()
+func TestRestartedVotersGoOnOnceTheShelfOnOldDisksIsRecovered(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		f := forgetMove(s)
+		f.expectCause(f.id, diagnosis.NoPartner)
+		obey(t, s, outageOf(s, f.taker))
+		if !s.Until(3*time.Minute, func() bool { return s.Atlas().IsLost(f.taker) && !s.Atlas().Shelf(f.taker).Recovering() }) {
+			t.Fatal("the recovery does not end")
 		}
-		s.Advance(time.Second)
-		heal()
-		for _, m := range others {
-			m.Restart()
+		if s.Atlas().IsLost(f.id) {
+			t.Fatal("the shelf that waited has been recovered too")
 		}
-		s.Advance(10 * time.Second)
-		if outage := outageOf(s, taker); outage.Cause != string(diagnosis.OldDisks) {
-			t.Fatalf("the status says %+v", outage)
-		}
-		newer()
-		s.Machine("virginia-2").Restart()
-		s.Advance(10 * time.Second)
-
-		giver, took := s.Get("osaka-2", d.key).Outcome.Got, s.Get("virginia-2", d.key).Outcome.Got
-		if len(giver) > 0 && len(took) > 0 && giver[0].Version != took[0].Version {
-			t.Fatalf("%s has two copies: %s and %s", d.key, giver[0].JSON, took[0].JSON)
-		}
+		f.expectCause(f.id, "")
+		s.MustPut("osaka-2", s.Create("osaka-2"), "2")
 	}, story.Pull)
 }

@@ -51,6 +51,8 @@ type witness struct {
 	// witnessedAt has, for each shelf, a time by which all that it had committed here has a second witness.
 	witnessedAt map[object.ShelfID]time.Duration
 
+	neighbours neighbours
+
 	wanted   map[replica.GroupID]inquiry
 	answered map[object.ProxyID]time.Duration // the stamp of each one's latest answer
 	askedAt  time.Duration
@@ -67,6 +69,7 @@ func newWitness(e *env.Env, replicas *replicaSet, saved wire.KnownMarks) *witnes
 		terms: termCheck{env: e, shelves: map[object.ShelfID]*checkedTerm{}}, unmarked: parked{env: e}, witnessedAt: map[object.ShelfID]time.Duration{},
 		second: secondWitness{env: e, suspected: func(id object.ProxyID) bool { return replicas.host.Suspected(id) }},
 	}
+	w.neighbours = neighbours{env: e, logs: map[object.ProxyID][]wire.LogEnd{}, waits: map[object.ShelfID]*neighbourWait{}}
 	w.parcels = newHeldParcels(&w.second)
 	w.noteAll(saved)
 	clear(w.saver.changed)
@@ -161,8 +164,17 @@ func (w *witness) AskedSince(id replica.GroupID, since time.Duration) bool {
 	if !w.inUse() {
 		return true
 	}
+	if wait := w.neighbours.waits[object.ShelfID(id)]; wait != nil {
+		since = max(since, wait.askAt())
+	}
 	w.wanted[id] = inquiry{since, w.env.Now}
 	if c := w.replicas.catchUp; len(w.awaited(id)) > 0 || c.newcomers.awaited(since, c.ledAt) {
+		return false
+	}
+	answered := func(p object.ProxyID) bool { return w.answered[p] > since }
+	known := func(other object.ShelfID) object.Mark { return w.of(other).Mark }
+	if s := w.replicas.shelf(object.ShelfID(id)); s != nil && !w.neighbours.allow(s.state, answered, known) {
+		w.wanted[id] = inquiry{w.neighbours.waits[s.id].askAt(), w.env.Now}
 		return false
 	}
 	delete(w.wanted, id)
@@ -202,6 +214,16 @@ func (w *witness) onRequest(from object.ProxyID, m *wire.MarksRequest, lastReque
 		w.note(wire.KnownMark{Mark: w.committed(id)})
 		if known := w.of(id); known.Mark.Index != 0 {
 			answer.Known = append(answer.Known, known)
+		}
+	}
+	if w.env.View.Format.InUse >= wire.LogEndsSince {
+		for _, s := range w.replicas.shelves {
+			answer.Logs = append(answer.Logs, s.logEnd(m.Shelves))
+		}
+		for _, known := range w.known {
+			if s := w.env.View.Shelf(known.Mark.Shelf); s != nil && !s.Ended() && !slices.Contains(m.Shelves, s.ID) {
+				answer.Known = append(answer.Known, known)
+			}
 		}
 	}
 	w.env.Send(from, answer)
@@ -255,8 +277,8 @@ func (w *witness) onSaveMark(from object.ProxyID, m *wire.SaveMark) {
 
 func (w *witness) onMarks(from object.ProxyID, m *wire.Marks) {
 	w.noteAll(m.Known)
-	if m.Run == w.env.Run {
-		w.answered[from] = max(w.answered[from], m.Stamp)
+	if m.Run == w.env.Run && m.Stamp >= w.answered[from] {
+		w.answered[from], w.neighbours.logs[from] = m.Stamp, m.Logs
 	}
 }
 
@@ -281,7 +303,7 @@ func (w *witness) ask(pause time.Duration) {
 	for id, wanted := range w.wanted {
 		if w.env.Now-wanted.renewedAt > inquiryLife {
 			delete(w.wanted, id)
-		} else {
+		} else if wanted.since <= w.env.Now {
 			since = max(since, wanted.since)
 		}
 	}
@@ -305,6 +327,12 @@ func (w *witness) ask(pause time.Duration) {
 
 func (w *witness) tick() {
 	w.noteReplicas()
+	for id := range w.neighbours.waits {
+		_, asks := w.wanted[replica.GroupID(id)]
+		if s := w.replicas.shelf(id); s == nil || s.group.Sure() && s.group.Leader() != 0 && (!asks || !s.leads() || s.serves()) {
+			delete(w.neighbours.waits, id)
+		}
+	}
 	w.unmarked.tick()
 	w.second.tick()
 }

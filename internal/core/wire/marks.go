@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go run -C ../../../tools ./encoders $PWD/marks.go marks_gen.go
-//msgp:tuple KnownMark MarksRequest Marks SaveMark MarkSaved TermRequest TermResponse
+//msgp:tuple KnownMark LogEnd SettledLane MarksRequest Marks SaveMark MarkSaved TermRequest TermResponse
 
 // MarksSince is the cluster version from which marks are sent and stored.
 const MarksSince format.Version = 2
@@ -36,6 +36,26 @@ type Marks struct {
 	Stamp time.Duration
 	Run   uint64
 	Known []KnownMark
+	// Logs has the sender's replicas of shelves. With them, Known covers all shelves.
+	Logs []LogEnd `since:"3"`
+}
+
+// LogEndsSince is the cluster version from which Marks has Logs.
+const LogEndsSince format.Version = 3
+
+// LogEnd says how far a replica of a shelf has come.
+type LogEnd struct {
+	Last  object.Mark // it may not have committed
+	Leads bool
+	// Lanes has a leader's lanes with the shelves of the request.
+	Lanes []SettledLane
+}
+
+// SettledLane counts the parcels of a lane whose other end is known to have committed.
+type SettledLane struct {
+	Peer         object.ShelfID
+	Express      bool
+	Given, Taken uint64
 }
 
 // Since says that the message is new in that version.

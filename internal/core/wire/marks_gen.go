@@ -127,6 +127,81 @@ func (z KnownMarks) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LogEnd) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = msgp.AppendBool(o, z.Leads)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
+	for za0001 := range z.Lanes {
+		o, err = z.Lanes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LogEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Last.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	z.Leads, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leads")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lanes")
+		return
+	}
+	if cap(z.Lanes) >= int(zb0002) {
+		z.Lanes = (z.Lanes)[:zb0002]
+	} else {
+		z.Lanes = make([]SettledLane, zb0002)
+	}
+	for za0001 := range z.Lanes {
+		bts, err = z.Lanes[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LogEnd) Msgsize() (s int) {
+	s = 1 + z.Last.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Lanes {
+		s += z.Lanes[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *MarkSaved) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -169,99 +244,6 @@ func (z *MarkSaved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MarkSaved) Msgsize() (s int) {
 	s = 1 + msgp.DurationSize + z.Mark.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Marks) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendDuration(o, z.Stamp)
-	o = msgp.AppendUint64(o, z.Run)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
-	for za0001 := range z.Known {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Known[za0001].Mark.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Known", za0001, "Mark")
-			return
-		}
-		o, err = z.Known[za0001].Atlas.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Known", za0001, "Atlas")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Marks) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
-		return
-	}
-	z.Run, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Run")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Known")
-		return
-	}
-	if cap(z.Known) >= int(zb0002) {
-		z.Known = (z.Known)[:zb0002]
-	} else {
-		z.Known = make([]KnownMark, zb0002)
-	}
-	for za0001 := range z.Known {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Known", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		bts, err = z.Known[za0001].Mark.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Known", za0001, "Mark")
-			return
-		}
-		bts, err = z.Known[za0001].Atlas.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Known", za0001, "Atlas")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Marks) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Known {
-		s += 1 + z.Known[za0001].Mark.Msgsize() + z.Known[za0001].Atlas.Msgsize()
-	}
 	return
 }
 
@@ -379,6 +361,64 @@ func (z *SaveMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SaveMark) Msgsize() (s int) {
 	s = 1 + msgp.DurationSize + z.Mark.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SettledLane) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Peer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Peer")
+		return
+	}
+	o = msgp.AppendBool(o, z.Express)
+	o = msgp.AppendUint64(o, z.Given)
+	o = msgp.AppendUint64(o, z.Taken)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SettledLane) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Peer.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Peer")
+		return
+	}
+	z.Express, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Express")
+		return
+	}
+	z.Given, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Given")
+		return
+	}
+	z.Taken, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Taken")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SettledLane) Msgsize() (s int) {
+	s = 1 + z.Peer.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -503,3 +543,246 @@ func (z *TermResponse) Msgsize() (s int) {
 	s = 1 + 1 + msgp.DurationSize + msgp.Uint64Size + z.Request.Shelf.Msgsize() + msgp.Uint64Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstMarks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendDuration(o, z.Stamp)
+	o = msgp.AppendUint64(o, z.Run)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
+	for za0001 := range z.Known {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Known[za0001].Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001, "Mark")
+			return
+		}
+		o, err = z.Known[za0001].Atlas.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001, "Atlas")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstMarks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.Run, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Known")
+		return
+	}
+	if cap(z.Known) >= int(zb0002) {
+		z.Known = (z.Known)[:zb0002]
+	} else {
+		z.Known = make([]KnownMark, zb0002)
+	}
+	for za0001 := range z.Known {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Known[za0001].Mark.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001, "Mark")
+			return
+		}
+		bts, err = z.Known[za0001].Atlas.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001, "Atlas")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstMarks) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Known {
+		s += 1 + z.Known[za0001].Mark.Msgsize() + z.Known[za0001].Atlas.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since3Marks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendDuration(o, z.Stamp)
+	o = msgp.AppendUint64(o, z.Run)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
+	for za0001 := range z.Known {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Known[za0001].Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001, "Mark")
+			return
+		}
+		o, err = z.Known[za0001].Atlas.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001, "Atlas")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
+	for za0002 := range z.Logs {
+		o, err = z.Logs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since3Marks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.Run, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Known")
+		return
+	}
+	if cap(z.Known) >= int(zb0002) {
+		z.Known = (z.Known)[:zb0002]
+	} else {
+		z.Known = make([]KnownMark, zb0002)
+	}
+	for za0001 := range z.Known {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Known[za0001].Mark.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001, "Mark")
+			return
+		}
+		bts, err = z.Known[za0001].Atlas.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0001, "Atlas")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Logs")
+		return
+	}
+	if cap(z.Logs) >= int(zb0004) {
+		z.Logs = (z.Logs)[:zb0004]
+	} else {
+		z.Logs = make([]LogEnd, zb0004)
+	}
+	for za0002 := range z.Logs {
+		bts, err = z.Logs[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since3Marks) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Known {
+		s += 1 + z.Known[za0001].Mark.Msgsize() + z.Known[za0001].Atlas.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Logs {
+		s += z.Logs[za0002].Msgsize()
+	}
+	return
+}
+
+// The shapes of Marks.
+type (
+	firstMarks  Marks
+	since3Marks Marks
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Marks) MarshalMsg(b []byte) ([]byte, error) {
+	if len(z.Logs) == 0 {
+		return (*firstMarks)(z).MarshalMsg(b)
+	}
+	return (*since3Marks)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Marks) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 3 {
+		z.Logs = (Marks{}).Logs
+		return (*firstMarks)(z).UnmarshalMsg(b)
+	}
+	return (*since3Marks)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Marks) Msgsize() int { return (*since3Marks)(z).Msgsize() }

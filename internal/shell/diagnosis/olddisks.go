@@ -26,6 +26,12 @@ func (s *Survey) wentBack(group object.ShelfID) bool {
 	return longest.Refuted
 }
 
+// awaitsShelf reports whether a group's unsure voters wait for a shelf that went back, and for no silent proxy.
+func (s *Survey) awaitsShelf(group object.ShelfID) bool {
+	return slices.ContainsFunc(slices.Concat(s.voters(group)...), func(id object.ProxyID) bool { return s.replicas[group][id].AwaitsShelf }) &&
+		!slices.ContainsFunc(s.awaitedWitnesses(group), func(id object.ProxyID) bool { return !s.answered[id] })
+}
+
 // awaitedWitnesses lists the silent proxies that some groups' voters wait for.
 func (s *Survey) awaitedWitnesses(groups ...object.ShelfID) (ids []object.ProxyID) {
 	for _, group := range groups {
