@@ -1,6 +1,6 @@
 # Bug 1801: a newer disk that returns after a partial restore can leave two copies of an object
 
-State: open
+State: fixed
 
 Found by: a sale under faults, with a record of its clients' requests, on real processes
 
@@ -14,7 +14,26 @@ On six idle proxies under `pull`, it showed in 5 runs of 5. A write moved an obj
 **Cause.** The proxy that is not restored votes in the giver, and lacks its last entries. Their other witnesses have gone back, so the giver goes on from that log, as in [bug 1461](bug-1461-no-witness-is-left.md). Its newer logs give way when they return.
 The taker stops instead, and goes on from its newer disks, which have the parcel. So the lane's two ends disagree, and nothing compares them. By the code, the giver uses that parcel's number again, and the taker confirms the next parcel as a copy.
 
-**What is left to try.** No fix was attempted. The giver cannot tell that it has lost anything until the newer disks return, by the argument of bug 1461. From then on a taker could prove it, since it has taken a number that the giver has not given.
-The giver would have to stop until it is recovered, which takes a new message and a new cause in the status. The numbers alone prove nothing once it has used them again, so a lane needs a digest too.
+**Fix.** The giver cannot tell that it has lost anything, but it can tell that a possible witness has. From cluster version 3, each answer to an inquiry has the ends of its sender's logs, and its marks of all shelves.
+If most voters of another shelf answer, and no log has a mark that was known before the question, that shelf has gone back. The unsure voters then wait (`node/neighbours.go`), and the status says `no_partner`.
+- If that shelf is recovered, they go on, and the recovery goes by their log.
+- If it gets a leader again, they ask all witnesses anew. The newer disk may be a follower's, which has the parcel but no mark of its giver. So they also compare their lanes with that leader's, and say `old_disks` if they lack a move.
+  They have not served meanwhile, so no number has been used again, and a lane needs no digest.
 
-**Test.** `TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject` is expected to fail.
+**Options that lost.** Neither was built.
+- To stop the giver once a taker shows a number that it has not given. By then it has confirmed writes on the old copy, and may have used the number again.
+- To refuse the taker's newer disks. That loses the writes which they were brought back for.
+
+**Cost.** While one shelf is stopped on old disks, so is every shelf with a majority of restarted voters. In the case above that is six shelves of six, where it was one. Each asks all proxies again once a second.
+An answer to an inquiry grows by about 20 bytes for each shelf of the cluster. An ordinary failover asks nobody, as before.
+Lanes are compared as far as the candidate has applied its log. So it may say `old_disks` of a move that it has but has not applied. That follows from the code, and was not seen.
+
+**What it does not cover.** These follow from the code too, and were not played.
+- Cluster version 2, and an operator who confirms disks that are copies.
+- The wait is in memory. Say that only a follower's newer disk of the taker returns, and the giver's voter with the longest log starts on its old copy after that. It then compares no lanes.
+- A taker of which most voters are silent, and excused, is not seen to have gone back.
+
+No Spin model was written. The rule only withholds votes that counted before.
+
+**Test.** `TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject`, `TestRestartedVotersWaitForAShelfOnOldDisksAndThenLoseNothing` and `TestRestartedVotersGoOnOnceTheShelfOnOldDisksIsRecovered`.
+On six real proxies the first case now ends with the new value at all of them, and one sequence of versions.

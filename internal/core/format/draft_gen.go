@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "4fd4ad68bfb7aaac"
+const goldenDigest = "acde28fd3951e8e8"
