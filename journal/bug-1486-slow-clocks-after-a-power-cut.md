@@ -16,7 +16,13 @@ A proxy now counts on when a version leaves that time as it was (`Env.Adopt`), a
 At the end the two had the same version of the atlas, the same `Past`, and clocks within 0.1 s, though the true times were 30 s apart. Only the first lost its change. Nothing within the cluster tells the two apart.
 The date in an ID could, if the client's own clock made it, but Fletch's clients use the cluster's, and a caller must not move a change's date.
 
-**Why it is open.** If the clocks are slower than the outage was long, the proxies can see that they are wrong, though not by how much. So can a holder that has joined or booted since a step.
-The atlas could keep the span of such dates, and a start within it get a gap. That has not been built.
+**Clocks that are plainly slow.** If the clocks are slower than the outage was long, the proxies can see that they are wrong, though not by how much.
+From cluster version 3, an atlas that resumes over 10 s behind its own `Past` opens a span in `Untimed`, which ends when the clocks are believed again. A start from a time within it gets a `dropped` gap of shelf 0.
+That gap is needless if a machine stayed up and counted the stop. We did not tell the two apart, since a proxy that counts on under a standing `Past` reports the same. This was played only on the simulator.
 
-**Test.** `TestAVersionOfTheAtlasUnderSlowClocksMisdatesNoChange` and `TestAnAtlasWhoseTimeStandsStillLosesNoneForTheNextRun` pass. `TestSlowClocksAfterAPowerCutMisdateNoChange` is expected to fail.
+**Why it is open.** Beside the bound, these get no gap. They follow from the code.
+- A holder that has joined or booted since a step of the clocks, while the atlas's voters ran on.
+- Clocks that are behind the outage's start, but not behind `Past`, which may be older.
+- A start that is served before its proxy has the version with the span.
+
+**Test.** `TestAStartGetsAGapIfClocksWerePlainlySlowAfterAPowerCut`, `TestAVersionOfTheAtlasUnderSlowClocksMisdatesNoChange` and `TestAnAtlasWhoseTimeStandsStillLosesNoneForTheNextRun` pass. `TestSlowClocksAfterAPowerCutMisdateNoChange` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/knownbug"
@@ -32,6 +33,33 @@ func TestSlowClocksAfterAPowerCutMisdateNoChange(t *testing.T) {
 		return
 	}
 	startWithSlowClocks(t, false)
+}
+
+func TestAStartGetsAGapIfClocksWerePlainlySlowAfterAPowerCut(t *testing.T) {
+	s := newFeedStory(t, time.Hour, roomyFeed)
+	gapsFrom := func(since object.Millis) []changefeed.Gap {
+		k := s.Consume(s.feed, ConsumerOptions{Since: since})
+		s.Advance(3 * time.Second)
+		return k.Gaps
+	}
+	s.Advance(2 * time.Second)
+	crashAll(s.machines)
+	s.Advance(2 * time.Minute)
+	for _, m := range s.machines {
+		m.SetWallError(-10 * time.Minute)
+		m.Restart()
+	}
+	s.settle()
+	during := s.moment()
+	s.require(len(gapsFrom(during)) == 1, "a start under slow clocks gets no gap")
+	s.require(len(gapsFrom(changefeed.Now)) == 0, "a start from now gets a gap")
+
+	for _, m := range s.machines {
+		m.SetWallError(0)
+	}
+	s.Advance(20 * time.Second)
+	s.require(len(gapsFrom(during)) == 1, "the gap has gone with the repair of the clocks")
+	s.require(len(gapsFrom(s.moment())) == 0, "a start after the repair gets a gap")
 }
 
 func startWithSlowClocks(t *testing.T, stayedUp bool) {

@@ -12,6 +12,9 @@ import (
 // ResumptionsSince is the cluster version from which an atlas has a Resumption.
 const ResumptionsSince format.Version = 2
 
+// UntimedSince is the cluster version from which an atlas has Untimed.
+const UntimedSince format.Version = 3
+
 // Resumption is the last time that the atlas's voters went on after they may all have had old disks.
 //
 // A witness that nobody waited for may then return with versions that they have forgotten. Were its atlas

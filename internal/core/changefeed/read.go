@@ -297,7 +297,7 @@ func (r *Read) Page() *Page {
 			r.page.Unreached = append(r.page.Unreached, t.Shelf)
 		}
 	}
-	if r.question.Kind == Positions && r.precedesFeed() {
+	if r.question.Kind == Positions && r.precedesFeed() || r.startsUntimed() {
 		r.page.Gaps = append(r.page.Gaps, Gap{Reason: Dropped})
 	}
 	if r.question.Kind == Surveys && r.page.Spoiled == nil && r.Settled() {

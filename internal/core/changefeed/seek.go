@@ -159,3 +159,9 @@ func (r *Read) precedesFeed() bool {
 		return slices.ContainsFunc(t.positions(More), func(number uint64) bool { return number > 0 })
 	})
 }
+
+// startsUntimed reports whether changes from after the time that a consumer has asked for may be dated before it.
+func (r *Read) startsUntimed() bool {
+	since := r.question.Since
+	return r.question.Kind == Positions && since != Oldest && object.Dates{Later: r.Atlas.Untimed}.Has(since)
+}

@@ -1,6 +1,13 @@
 package controller
 
-import "github.com/halden-market/fletch/internal/core/object"
+import (
+	"math"
+	"slices"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
+)
 
 // pastEvery is how far Atlas.Past may fall behind before that alone is worth a version.
 const pastEvery = object.MaxLead / 2
@@ -28,6 +35,25 @@ func advancePast(p *plan, wall, past object.Millis) {
 	dropExpiredTokens(p.next)
 	if p.next.Past-was > pastEvery {
 		p.amended = true
+	}
+}
+
+// stillUntimed ends a span of Atlas.Untimed while the clocks are behind its start.
+const stillUntimed object.Millis = math.MaxInt64 / 2
+
+// noteUntimed keeps Atlas.Untimed. Clocks that are behind Past after a restart are wrong, and nothing tells how long the stop was.
+// The span lasts until they are believed again, and covers the dates that were given meanwhile.
+func noteUntimed(p *plan, restarted bool) {
+	spans, was := p.next.Untimed, p.next.Past
+	switch last := len(spans) - 1; {
+	case p.next.Format.InUse < atlas.UntimedSince || len(p.next.Shelves) == 0:
+	case last >= 0 && spans[last].Last == stillUntimed:
+		if p.wall >= was {
+			p.next.Untimed, p.amended = slices.Clone(spans), true
+			p.next.Untimed[last].Last = max(p.wall, p.past, p.news.pastWithStop())
+		}
+	case restarted && p.wall < was-shelf.SlowClocks:
+		p.next.Untimed, p.amended = object.Dates{Later: spans}.With(object.Span{First: was, Last: stillUntimed}, 0).Later, true
 	}
 }
 

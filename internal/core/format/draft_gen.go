@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "acde28fd3951e8e8"
+const goldenDigest = "8a5bd2d527831566"
