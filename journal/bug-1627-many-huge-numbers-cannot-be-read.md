@@ -13,3 +13,7 @@ Found by: a test of procedures from outside
 **Tests.** `TestACallReadsAValueOfManyHugeNumbers` reads a full value of each of nine kinds. `TestSlowFloatsAreParsedAsStrconvDoes` includes ties and their neighbours.
 
 **Cost.** A table of 1,424 powers of ten, about 500 KB. A short number from 1e308 up, or below 1e-307, costs 48 steps, where some cost none.
+
+**Checked from outside.** Of 1.1 million random numbers, half of them at or near ties, it took 963,000. Each result was that of exact fractions.
+It differed from strconv only in numbers with over 800 digits before the point, which strconv gets wrong by powers of ten.
+`big.Rat` could replace the division and its table, but takes 1.3 to 3.9 times as long, and would still need the rule for numbers far out of range. A value of `5e-324` would have to cost four times the steps.

@@ -600,6 +600,16 @@ What the earlier sections list as weaker:
 | `TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks` | It is still expected to fail. A write that ends as unknown now counts as its symptom, like one that waits |
 | `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | Two seconds of checkouts follow its phases, and it demands the same. Shoppers think for a second, so seats that were freed and held again in the last one could never be sold. After the fix of bug 1720, two were |
 
+### Six of the last changes, judged by somebody else
+| Test | Verdict |
+|---|---|
+| `TestBracketsNestAsDeepAsTheReferenceSays` | It asks for less than the expected failure that it replaces: 75 brackets, not 500. So [bug 1625](bug-1625-brackets-nest-less-than-the-limit.md) corrected a document, and no module gained. It holds that limit from both sides, and real proxies agree |
+| `TestAUserCanDoOnlyWhatAModuleAllows` | As strict. It demands the same subject and claim, and the audience too |
+| `TestSlowFloatsAreParsedAsStrconvDoes` | Stricter. It keeps all earlier numbers, and lets the parser decline fewer. It caught four breakages of rounding and ranges |
+| `TestAPageWhoseJoinHasFailedSellsOnceItIsLiveAgain` | As strict. It still fails without the fix of bug 1244 |
+| `TestInASurgeADoorWorksAndRefusesTheRestQuickly` | Lower at five times, rightly: the bound of 58% follows from its costs. Stricter for its two new loads. A door with longer polls passes all three. Like its predecessor, it does not count requests that a door leaves in its line for ever |
+| `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | The old workload was wrong: its failing run ended with 1,998 seats sold, 2 held and none lost. The fault, the seed and the demands stay. Seats have two seconds more to be sold, which no promise limits |
+
 ### Breakages that had begun to survive
 A run of all breakages at 78e9e8e3 found these. None was dropped, each is caught again, and the earlier tests still run.
 

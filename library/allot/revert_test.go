@@ -1,6 +1,7 @@
 package allot_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -49,10 +50,12 @@ func TestAnAllotmentThatOpensAfterItsWatcherHasEndedFollowsThePrices(t *testing.
 	w.objects[block(0)] = right
 	runAllBut("")
 
-	w.objects[prices] = []byte(`{"revision":0,"tiers":[7,7,7,7]}`)
-	w.writes[object.Key(prices)]++
-	now += 5000
-	runAllBut("")
+	for price := 20; price >= 7; price-- { // more changes than an allowance can be halved
+		w.objects[prices] = fmt.Appendf(nil, `{"revision":0,"tiers":[%d,7,7,7]}`, price)
+		w.writes[object.Key(prices)]++
+		now += 5000
+		runAllBut("")
+	}
 	order := w.atAllotments("sydney", shop.Checkout, 1, w.cart(1, "sydney"), block(0))
 	if !strings.Contains(string(order.Result), `"price":7,`) {
 		t.Errorf("its first buyer gets %s%s", order.Result, order.Detail)
