@@ -13,7 +13,7 @@ That operation has the state as its condition, so one that has been retried sinc
 
 **What lost.** Further passes cannot tell when they are done, and never end while new timers keep coming.
 
-**What is left.** A leader remembers its departures only in memory, and up to 1 MiB of calls and as much of the others. A drop can still miss one whose old shelf fails over, is asked over 5 s after its move, or has given away more than that.
+**What was left.** A leader remembers its departures only in memory, and up to 1 MiB of calls and as much of the others. The misses that came of that were [bug 1931](bug-1931-a-bulk-drop-misses-a-forgotten-move.md).
 
 **Test.** `TestABulkDropTakesThoseThatMoveMeanwhile`, `TestABulkDropAdmitsThatOneIsBetweenShelves`, `TestABulkDropOfFailedOnesSparesOneThatHasMovedAndBeenRetried`.
 

@@ -12,6 +12,7 @@ import (
 // Shelves take the steps of a bulk drop at different moments, so a follow-up could move from one that has yet to drop it
 // to one that has passed its ID. The shelf that it has left therefore lists it too. Once it is named, that shelf
 // chases it: it drops it by an operation on its carrier, which finds that anywhere.
+// A shelf also tells how far back it recalls them all, and a drop that had begun earlier goes through the shelves again.
 
 const (
 	// chaseAtOnce bounds a shelf's operations under way.
@@ -36,6 +37,14 @@ func (s *Schedule) chosenAway(choice wire.FollowUpChoice) []wire.Carried {
 	})
 	slices.SortStableFunc(away, byID)
 	return slices.CompactFunc(away, func(a, b wire.Carried) bool { return byID(a, b) == 0 })
+}
+
+// recall is DropResponse.Recall.
+func (s *Schedule) recall() time.Duration {
+	if s.env.View.Format.InUse < wire.ChasesSince {
+		return 0
+	}
+	return max(min(s.departed.recall(s.env.Now), s.departedOthers.recall(s.env.Now)), 1)
 }
 
 // chase drops some follow-ups wherever they are, unless they have failed or been retried since they left. It adds the result to a response.

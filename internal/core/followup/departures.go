@@ -30,6 +30,9 @@ type departures struct {
 	// crowdedOut has, by keyDigest, when the last call left for which there was no more room. Such a key's listing gets no answer.
 	crowdedOut map[uint16]time.Duration
 	renewedAt  time.Duration
+	// If bounded is set, all that it lacks had reached their new shelves by lacksUntil. It is not as a term begins.
+	bounded    bool
+	lacksUntil time.Duration
 }
 
 func keyDigest(key object.Key) uint16 { return uint16(crc32.ChecksumIEEE([]byte(key))) }
@@ -38,11 +41,13 @@ type departure struct {
 	wire.Carried
 	at    time.Duration
 	bytes int
+	// until is the next renewal, or 0 before that. The call had then reached its new shelf, or departed anew.
+	until time.Duration
 }
 
 func (d *departures) add(carrier object.Key, f *object.FollowUp, now time.Duration) {
 	if pendingCall := f.Call != nil && !f.Progress.Failed; pendingCall != d.others {
-		d.calls = append(d.calls, departure{wire.Carried{Carrier: carrier, FollowUp: f}, now, f.Size()})
+		d.calls = append(d.calls, departure{wire.Carried{Carrier: carrier, FollowUp: f}, now, f.Size(), 0})
 		d.bytes += f.Size()
 		d.prune(now)
 	}
@@ -53,6 +58,7 @@ func (d *departures) prune(now time.Duration) {
 		if now-d.calls[0].at <= departedFor && !d.others {
 			d.crowdOut(&d.calls[0])
 		}
+		d.bounded, d.lacksUntil = d.bounded && d.calls[0].until != 0, max(d.lacksUntil, d.calls[0].until)
 		d.bytes -= d.calls[0].bytes
 		d.calls[0], d.calls = departure{}, d.calls[1:]
 	}
@@ -85,6 +91,14 @@ func (d *departures) mayLack(key object.Key) bool {
 	return crowded && key != ""
 }
 
+// recall is for how long it has lacked none that was on its way.
+func (d *departures) recall(now time.Duration) time.Duration {
+	if !d.bounded {
+		return 0
+	}
+	return now - d.lacksUntil
+}
+
 // tick takes the calls in the outboxes, which may be long on their way, or have left in an earlier term.
 func (d *departures) tick(leaving iter.Seq[wire.Carried], now time.Duration) {
 	d.prune(now)
@@ -92,6 +106,12 @@ func (d *departures) tick(leaving iter.Seq[wire.Carried], now time.Duration) {
 		return
 	}
 	d.renewedAt = now
+	if !d.bounded {
+		d.bounded, d.lacksUntil = true, now
+	}
+	for i := len(d.calls) - 1; i >= 0 && d.calls[i].until == 0; i-- {
+		d.calls[i].until = now
+	}
 	maps.DeleteFunc(d.crowdedOut, func(_ uint16, at time.Duration) bool { return now-at > departedFor })
 	for c := range leaving {
 		d.add(c.Carrier, c.FollowUp, now)

@@ -18,7 +18,7 @@ func (s *Schedule) drop(request *wire.DropRequest) {
 	if s.chasing && len(request.IDs) > 0 { // it is probably a copy, and otherwise it is sent again
 		return
 	}
-	response := &wire.DropResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID, Through: request.After}
+	response := &wire.DropResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID, Through: request.After, Recall: s.recall()}
 	here := make(map[object.OpID]bool, len(request.IDs)) // for each that is named
 	for _, id := range request.IDs {
 		e := s.index.find(withID(id, request.Choice.State))

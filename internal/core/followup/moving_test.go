@@ -1,6 +1,7 @@
 package followup_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -94,6 +95,47 @@ func TestABulkDropTakesThoseThatMoveMeanwhile(t *testing.T) {
 			})
 		})
 	}
+}
+
+// expectForgottenDropped has the key's first shelf lose sight of its timer, which has moved to one that the drop has passed.
+func expectForgottenDropped(s *story.Stage, key object.Key, forget func()) {
+	dropped := dropAround(s, false, func() {
+		s.MustPut("seoul-2", key, "1")
+		s.Advance(2 * time.Second)
+		forget()
+	})
+	if dropped.Unfinished != nil {
+		s.T.Errorf("the answer is %+v", dropped)
+	}
+	stage{s}.expectCounts(wire.FollowUpCounts{})
+}
+
+func TestABulkDropTakesOneThatMovedLongBeforeItsShelfWasAsked(t *testing.T) {
+	withTimer(t, func(s *story.Stage, key object.Key) {
+		expectForgottenDropped(s, key, func() { s.Advance(5 * time.Second) })
+	})
+}
+
+func TestABulkDropTakesOneThatMovedBeforeAFailover(t *testing.T) {
+	withTimer(t, func(s *story.Stage, key object.Key) {
+		expectForgottenDropped(s, key, func() { s.Machine("osaka-2").Kill() })
+	})
+}
+
+func TestABulkDropTakesOneWhoseDepartureOthersHaveCrowdedOut(t *testing.T) {
+	withTimer(t, func(s *story.Stage, key object.Key) {
+		others := make([]object.Key, 70)
+		for i := range others {
+			others[i] = s.Create("osaka-2")
+			stage{s}.plan("osaka-2", plan{In: 600, Write: keys(others[i]), Args: strings.Repeat("x", 16_000)}, others[i])
+		}
+		expectForgottenDropped(s, key, func() {
+			for _, other := range others {
+				s.Insist("seoul-2", s.WriteOp(other, "1"))
+			}
+			s.Advance(time.Second)
+		})
+	})
 }
 
 func TestABulkDropAdmitsThatOneIsBetweenShelves(t *testing.T) {

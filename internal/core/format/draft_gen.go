@@ -2,4 +2,4 @@
 
 package format
 
-const goldenDigest = "8a5bd2d527831566"
+const goldenDigest = "914963569d68a05f"

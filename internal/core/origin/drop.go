@@ -13,11 +13,12 @@ type Dropped struct {
 	Status object.Status // Succeeded or Unavailable
 	// Count leaves out those of a step whose response was lost.
 	Count int
-	// Unfinished lists the shelves that had not come to an end in time, or could not reach one that had left them.
+	// Unfinished lists the shelves that had not come to an end in time, or could not reach or recall one that had left them.
 	Unfinished []object.ShelfID
 }
 
-// dropping goes once through the follow-ups of every shelf, each at its own pace.
+// dropping makes a pass through the follow-ups of every shelf, each at its own pace. It makes another
+// if a shelf may have forgotten one that left it meanwhile, since its new shelf may have looked already.
 type dropping struct {
 	*Origin
 	Dropped
@@ -25,13 +26,21 @@ type dropping struct {
 	deadline time.Duration
 	awaited  int
 	done     func(Dropped)
+	// began and doubted are of the current pass.
+	began   time.Duration
+	doubted []object.ShelfID
 }
 
 // DropFollowUps removes all the follow-ups of a choice.
 func (o *Origin) DropFollowUps(choice wire.FollowUpChoice, timeout time.Duration, done func(Dropped)) {
-	d := &dropping{Origin: o, choice: choice, deadline: o.env.Now + timeout, awaited: 1, done: done}
-	for i := range o.env.View.Shelves {
-		if shelf := &o.env.View.Shelves[i]; !shelf.Ended() {
+	d := &dropping{Origin: o, choice: choice, deadline: o.env.Now + timeout, done: done}
+	d.pass()
+}
+
+func (d *dropping) pass() {
+	d.awaited, d.began, d.doubted = 1, d.env.Now, nil
+	for i := range d.env.View.Shelves {
+		if shelf := &d.env.View.Shelves[i]; !shelf.Ended() {
 			d.awaited++
 			d.step(&wire.DropResponse{From: shelf.ID, More: true})
 		}
@@ -45,6 +54,9 @@ func (d *dropping) step(last *wire.DropResponse) {
 	d.Count += last.Dropped
 	if last.Missed {
 		d.Unfinished = append(d.Unfinished, shelf)
+	}
+	if last.Recall != 0 && last.Recall <= d.env.Now-d.began {
+		d.doubted = append(d.doubted, shelf)
 	}
 	switch {
 	case len(last.Next) == 0 && !last.More:
@@ -67,7 +79,7 @@ func (d *dropping) step(last *wire.DropResponse) {
 		case last.More:
 			d.step(response)
 		default: // any that it lists are new, and may keep coming
-			d.step(&wire.DropResponse{From: shelf, Dropped: response.Dropped, Missed: response.Missed})
+			d.step(&wire.DropResponse{From: shelf, Dropped: response.Dropped, Missed: response.Missed, Recall: response.Recall})
 		}
 		return true
 	})
@@ -80,9 +92,17 @@ func (d *dropping) giveUp(shelf object.ShelfID) {
 
 func (d *dropping) arrive() {
 	d.awaited--
-	if d.awaited == 0 {
-		slices.Sort(d.Unfinished)
-		d.Unfinished = slices.Compact(d.Unfinished)
-		d.done(d.Dropped)
+	if d.awaited > 0 {
+		return
 	}
+	if len(d.Unfinished) == 0 && len(d.doubted) > 0 {
+		if d.env.Now < d.deadline {
+			d.pass()
+			return
+		}
+		d.Unfinished = d.doubted
+	}
+	slices.Sort(d.Unfinished)
+	d.Unfinished = slices.Compact(d.Unfinished)
+	d.done(d.Dropped)
 }

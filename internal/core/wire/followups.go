@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -105,6 +107,8 @@ type DropResponse struct {
 	More      bool // may follow that
 	// Missed says that one which was named has left the shelf, and could not be reached.
 	Missed bool `since:"3"`
+	// Recall, if set, is for how long the shelf has lost sight of none that was on its way to another.
+	Recall time.Duration `since:"3"`
 }
 
 // Since implements format.Added.

@@ -754,8 +754,8 @@ func (z *since2FollowUpQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *since3DropResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
@@ -778,6 +778,7 @@ func (z *since3DropResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.More)
 	o = msgp.AppendBool(o, z.Missed)
+	o = msgp.AppendDuration(o, z.Recall)
 	return
 }
 
@@ -789,8 +790,8 @@ func (z *since3DropResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.From.UnmarshalMsg(bts)
@@ -841,6 +842,11 @@ func (z *since3DropResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Missed")
 		return
 	}
+	z.Recall, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Recall")
+		return
+	}
 	o = bts
 	return
 }
@@ -851,7 +857,7 @@ func (z *since3DropResponse) Msgsize() (s int) {
 	for za0001 := range z.Next {
 		s += z.Next[za0001].Msgsize()
 	}
-	s += z.Through.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += z.Through.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
@@ -863,7 +869,7 @@ type (
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *DropResponse) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Missed == (DropResponse{}).Missed {
+	if z.Missed == (DropResponse{}).Missed && z.Recall == (DropResponse{}).Recall {
 		return (*firstDropResponse)(z).MarshalMsg(b)
 	}
 	return (*since3DropResponse)(z).MarshalMsg(b)
@@ -874,6 +880,7 @@ func (z *DropResponse) UnmarshalMsg(b []byte) ([]byte, error) {
 	fields, _, err := msgp.ReadArrayHeaderBytes(b)
 	if err == nil && fields == 6 {
 		z.Missed = (DropResponse{}).Missed
+		z.Recall = (DropResponse{}).Recall
 		return (*firstDropResponse)(z).UnmarshalMsg(b)
 	}
 	return (*since3DropResponse)(z).UnmarshalMsg(b)
