@@ -15,7 +15,7 @@ Proxies tell each other those as they agree on an erasure, and its entry in the 
 Not every wrong date is in a receipt: see [bug 1730](bug-1730-no-receipt-shows-a-wrong-date.md).
 
 If no proxy has seen the date at all, it still gives itself away while it is over a minute in the future. Pages, gifts and the old disk's own erasure go by versions alone for such a change (`latestDate`).
-Only an old disk that starts after an unseen date has come can still serve the value. That needs every proxy which had the change to have lost its own note of it.
+Only an old disk that starts after an unseen date has come can still serve the value. That needs every proxy which had the change to have lost its own note of it: [bug 1930](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md).
 
 **What lost.** Going by versions alone would hide new values for good if an erasure names too high a version, or if versions repeat after a shelf has gone on from old disks.
 

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"bytes"
+	"os"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/feeds"
 )
 
@@ -83,4 +85,19 @@ func TestAnOldDiskBringsBackNoMisdatedChangeThatFeedsHaveDropped(t *testing.T) {
 		}
 		c.eraseMisdated(date)
 	}
+}
+
+// The dates that a feed has dropped are noted only in its own folder, and not at all by 4fe11fcb.
+func TestAnOldDiskBringsBackNoMisdatedChangeThatNoProxyHasANoteOf(t *testing.T) {
+	if knownbug.Fails(t, 1930, "of 0 ms after the erased one has its value is true") {
+		return
+	}
+	c, date := withMisdatedChange(t)
+	c.atlas.Feeds[0].MaxBytes = 1
+	c.maintainFeed()
+	if err := os.RemoveAll(c.proxies[1].file + ".feeds"); err != nil {
+		t.Fatal(err)
+	}
+	c.openFeed()
+	c.eraseMisdated(date)
 }
