@@ -15,4 +15,6 @@ Both are lengths of time, each by one proxy's monotonic clock, and a message's d
 
 **Test.** `TestABulkDropTakesOneThatMovedBeforeAFailover`, `TestABulkDropTakesOneThatMovedLongBeforeItsShelfWasAsked`, `TestABulkDropTakesOneWhoseDepartureOthersHaveCrowdedOut`.
 
+**On real processes.** Over 50 drops amid kills, pauses, slow links and large follow-ups missed none without the fix, since the window is short. With it, 12 of 12 beside 1.6 MB of moving follow-ups succeeded, in about 2 s and not 1.5.
+
 **Cost.** One field in format 3. A further pass also takes the follow-ups that were made meanwhile. While a shelf gives away about 1 MiB a second of follow-ups that are not chosen, a drop does its work but can end as unfinished.

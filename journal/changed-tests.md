@@ -569,6 +569,16 @@ A tester who had not made the change read each of these.
 | `TestAHeaderInAnotherCaseOrPlaceIsNoRow` | Both tables must stop the import with the error about a header, and there are four more | stricter |
 | `TestAPageWhoseJoinHasFailedSellsOnceItIsLiveAgain` | It waits for the admission before it changes the door ([bug 1920](bug-1920-a-test-raced-the-door.md)) | stricter: only that change can make the page live again |
 
+### The tests of erasures, judged by somebody who wrote none of them
+Each was compared with its first form, and run with the rule that it guards taken out. Each then failed.
+
+| Test | Verdict |
+|---|---|
+| `TestAnErasureWaitsForAReceiptThatMovesBetweenFirstLooks` | As strict. It has its first order of events and demand again. The receipt now arrives through the core's hook, as any that moves does. The eased form, which was handed the old shelf's note, is a test beside it |
+| `TestAnOldDiskBringsBackNoMisdatedChange` | Stricter. It has its first demand word for word, and two more |
+| The three of misdated changes that look once the dates have come | As strict on the erased value: the new rule for future dates would have let them pass without their own. They no longer demand that a change with an erased version is shown while its date is a day ahead. That is a real cost, which [bug 1485](bug-1485-an-old-disk-serves-a-misdated-change.md) states |
+| `TestARecoveryRevivesNoValueWhoseErasureHasEnded` | As strict in what it demands, and it also reads the report. But it is handed the missed erasures, so it needs `TestOnlyADiskThatHasMissedAnErasureTellsARecoveryOfIt` beside it. No test covers the line of the server that joins the two. The case on real processes does, and passes |
+
 ## Made strict again
 Nobody but their author has judged these yet.
 
