@@ -604,6 +604,7 @@ What the earlier sections list as weaker:
 | Those of bugs 224 and 161, and the lab's 2 s for `ctx.now` | Unchanged. They follow bounds that the guarantees state |
 | Those of bugs 342 and 862, and the collector's test | Unchanged. A pair that no single detour joins is [bug 1913](bug-1913-two-detours-in-a-row.md) |
 | Porcupine, and rushes amid a split, a drain or wrong clocks | Still lacking in the audit |
+| A Spin model of a recovery or of the atlas's quick change of voters; a browser at a full lobby; a run on 1,000 machines | Still lacking |
 | `TestRegionLossThenOneRestartCanBeRecovered` | Since [bug 1551](bug-1551-one-restart-without-a-fourth-voter.md) it runs at two versions. At version 3 the lost proxies are removed after the restart | as strict at version 2, but version 3 had lost the first order of events. That is back, and demands that nothing stops. The other cases now also demand that the atlas had stopped. Judged by the author of those two additions |
 | `TestNothingIsAnsweredBeforeItCommits` | Its read waits for a pause in the holder's messages, and has the same 25 ms. Just after one, a read's heartbeat keeps a gap by design, and the fix of [bug 1720](bug-1720-a-move-has-no-witness-of-its-giver.md) had shifted the phase |
 | `TestARestoreSendsAShelfNoMoreThanItsWindow` | It restores through a proxy that is not the holder. One time in six the random one was, and no piece crossed a link |
@@ -639,4 +640,8 @@ A run of all breakages at 78e9e8e3 found these. None was dropped, each is caught
 | Two of operations that wait for a stranded shelf | Origins now doubt their arrows, and refuse first | A story whose origins hear of no outage. It catches both by the fight over another object. No test shows the warning itself to be needed |
 | "Two regions keep only the voters that they had" | Version 3 does without removed voters | Its story has a case at version 2 |
 | "A wave is refused like impatient clients" | The refused came back in time by chance | Its story has three lengths, with the same pace and deadline |
+| "A deposed holder replays a receipt", and "an answer is shown whatever revocation its shelf has logged" | Not traced. Their story serves nothing without either rule, also at version 2 | `TestAHolderThatHearsNoFollowerReplaysNoReceipt`, and a unit test of the gate |
+| "The atlas's leader spreads no marks" | A second witness knew of the write | Its story also runs at version 2 |
+| "Tiny objects of a restore are bounded only by the size of their lines" | A restore's first batches are now small | Its test has ten times the objects |
+| "A new store writes to a log of Pebble's older format" | The count of synced writes now showed the damage | Its test sets that count to 0 |
 | Seven others | They no longer compiled | They follow their lines |

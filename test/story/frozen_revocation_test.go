@@ -236,3 +236,19 @@ func TestARevocationTurnsBackNoRequestOfAProxyThatKeepsUp(t *testing.T) {
 		}
 	})
 }
+
+// It may have been deposed, and so have missed a revocation.
+func TestAHolderThatHearsNoFollowerReplaysNoReceipt(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		done := s.WriteOp(s.Create("osaka-2"), "1")
+		s.Succeeded(s.Do("osaka-2", done))
+		s.Advance(time.Second)
+		end := s.Depose("osaka-2")
+		retry := s.Submit("osaka-2", done)
+		if s.Advance(200 * time.Millisecond); retry.Answered {
+			t.Error("the retry is answered")
+		}
+		end()
+		s.Finish(retry)
+	})
+}

@@ -116,14 +116,14 @@ func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) 
 			leader.Restart()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			story.Run(t, func(s *story.Stage) {
-				d := doom(s)
-				write(d)
-				d.restore()
-				d.expectStopped()
-			})
-		})
+		play := func(s *story.Stage) {
+			d := doom(s)
+			write(d)
+			d.restore()
+			d.expectStopped()
+		}
+		t.Run(name, func(t *testing.T) { story.Run(t, play) })
+		t.Run(name+", at version 2", func(t *testing.T) { story.RunAt(t, 2, play) }) // which has no second witnesses
 	}
 }
 

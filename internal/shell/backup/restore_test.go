@@ -15,7 +15,7 @@ import (
 )
 
 func TestTinyObjectsAreLoadedAFewAtATime(t *testing.T) {
-	const count = 5*batchLines + 1
+	const count = 50*batchLines + 1 // enough for batches to grow beyond that
 	var lines []byte
 	for n := range count {
 		lines = fmt.Appendf(lines, `{"key":"%x","value":1}`+"\n", n)

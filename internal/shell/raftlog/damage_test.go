@@ -169,7 +169,7 @@ func TestADamagedManifestBringsBackNoEntryThatWasReplaced(t *testing.T) {
 	}
 }
 
-// The power fails before the witness has been synced, so only the later writes can show the damage.
+// The witness counts no write here, so only the later writes can show the damage.
 func TestDamageBeforeTheLastWriteIsFoundInTheFirstLogToo(t *testing.T) {
 	for name, earlierStarts := range map[string]int{"the first log": 0, "a later one": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -190,6 +190,10 @@ func TestDamageBeforeTheLastWriteIsFoundInTheFirstLogToo(t *testing.T) {
 			file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 			check(t, err)
 			_, err = file.Write(log.data)
+			check(t, err)
+			count, err := disk.Create(disk.PathJoin("/data", witnessName), vfs.WriteCategoryUnspecified)
+			check(t, err)
+			_, err = count.Write(witnessText(0))
 			check(t, err)
 			s, contents, err := Open(Config{Dir: "/data", FS: disk})
 			if !errors.Is(err, ErrCorrupt) {
