@@ -8,7 +8,7 @@ Found by: a test of the fix of [bug 1900](bug-1900-a-revert-splits-an-operation.
 
 **Cause.** A key with its old value was `as before`, whoever had written that. The rule lets a revert be run again, and did not hold up the key's group.
 
-**Fix.** While any key of a group is still to be reverted, one that something else has changed is `changed since`, whatever its value. An earlier run has reverted all of a group or none, so a second run still succeeds.
+**Fix.** While any key of a group is still to be reverted, one that something else has changed is `changed since`, whatever its value. An earlier run has reverted all of a group or none, so a second run still succeeds. Larger groups mark their writes ([bug 1970](bug-1970-a-revert-leaves-a-large-group.md)).
 
 **Test.** `TestARevertUndoesAllOfAnOperationOrNothing`, in the case "one has changed back".
 

@@ -580,13 +580,14 @@ Each was compared with its first form, and run with the rule that it guards take
 | `TestARecoveryRevivesNoValueWhoseErasureHasEnded` | As strict in what it demands, and it also reads the report. But it is handed the missed erasures, so it needs `TestOnlyADiskThatHasMissedAnErasureTellsARecoveryOfIt` beside it. No test covers the line of the server that joins the two. The case on real processes does, and passes |
 
 ## Made strict again
-Nobody but their author has judged these yet.
+Unless a row says otherwise, nobody but their author has judged these yet.
 
 | Test | Change |
 |---|---|
 | `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` | It demanded 70% where its own costs allow 58% at most. `TestInASurgeADoorWorksAndRefusesTheRestQuickly` has the same doorway, costs and limit on refusals. It demands 54% at five times, and 70% at two and three times. All three are expected to fail, and [a changed door passes them](bug-1012-overload-outlasts-its-cause.md) |
 | `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | It is back beside its successors, as the expected failure of [bug 1902](bug-1902-a-new-watch-ends-a-stream-of-absent-keys.md) |
-| `TestBadCodeIsRevertedAndLaterChangesStay` | Three steps demanded [bug 1900](bug-1900-a-revert-splits-an-operation.md), and now say `--split`. A new one demands that the default changes nothing |
+| `TestBadCodeIsRevertedAndLaterChangesStay` | Three steps demanded [bug 1900](bug-1900-a-revert-splits-an-operation.md), and now say `--split`. A new one demands that the default changes nothing. Judged by somebody else: as strict, since all three keep their codes, words and values, and the default would give the old ones only by splitting a call. It no longer had a default run that reverts some keys and leaves others, or a default dry run. `TestARevertUndoesAllOfAnOperationOrNothing` has the first, and `TestALargeGroupIsRevertedInSteps` the second |
+| `TestARevertUndoesAllOfAnOperationOrNothing` | Its case "too many keys" demanded [bug 1970](bug-1970-a-revert-leaves-a-large-group.md), and now demands that all 17 are reverted. Two new cases demand no write if one of 17 has changed |
 | `TestABackloggedHolderKeepsItsObjectsAndStaysReady` | Its flood is a function now, with the same messages and times |
 
 What the earlier sections list as weaker:

@@ -106,8 +106,8 @@ func newRevert() *cobra.Command {
 		Use: "revert", GroupID: groupOperate, Short: "Undo the changes of some time, module or operation",
 		Long: `Undo the changes that meet all the conditions given, as far as a feed has kept them. Each key gets
 back its value from before the first of them, by a new write. A key that anything else has changed
-since then is reported and left alone. Keys that were changed together are reverted in one operation,
-or else are all left, as they are if there are over 16.
+since then is reported and left alone. So are the keys that were changed together with it.
+Up to 16 such keys are reverted in one operation, and more in several. If that is interrupted, run it again.
 It is safe to run again, if its times are absolute.`,
 		Example: `  fletch revert --prefix event/ --written-by prices@2 --since 2h --dry-run
   fletch revert --key event/7/prices --since 2027-01-31T12:00:00Z --until 2027-01-31T12:05:00Z`,

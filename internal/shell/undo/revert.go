@@ -52,8 +52,9 @@ const (
 	AsBefore     Verdict = "as before"     // it has its old value already
 	ChangedSince Verdict = "changed since" // another change has come after the first that was to be undone
 	Erased       Verdict = "erased"        // its old value is gone
-	// Tied says that it was changed together with a key that is left, or with more than one operation can revert.
-	Tied Verdict = "tied"
+	Tied         Verdict = "tied"          // it was changed together with a key that is left
+	// RevertedEarlier says that an earlier run has reverted it as a step of a large group, and it has been written since.
+	RevertedEarlier Verdict = "reverted earlier"
 )
 
 // Key is one key's share of a revert.
@@ -73,6 +74,8 @@ type Key struct {
 	links   []link
 	// operations have made the changes to undo.
 	operations []string
+	// marks are those of the other changes that a revert may have made.
+	marks []mark
 }
 
 // link is a change to undo: its version, and what a client would have seen before and after it.
@@ -103,7 +106,9 @@ func (r *Revert) blames(c *client.FeedChange) bool {
 // note takes the key's changes in any order.
 func (k *Key) note(c *client.FeedChange, undone bool) {
 	if !undone {
-		k.other = max(k.other, c.Version)
+		if k.other = max(k.other, c.Version); c.Procedure == "" {
+			k.marks = append(k.marks, markIn(c.Operation))
+		}
 		return
 	}
 	k.Changes++
@@ -141,10 +146,10 @@ func (r *Revert) Run(ctx context.Context) ([]*Key, error) {
 			break
 		}
 		all.Go(func() error {
-			if err := r.revert(ctx, group); err != nil {
-				return fmt.Errorf("%s: %w", group[0].Key, err)
+			if len(group) > object.MaxKeys {
+				return r.revertInSteps(ctx, group, max(object.MaxKeys, groupsAtOnce*len(group)/len(keys)))
 			}
-			return nil
+			return batch{Revert: r, keys: group, width: object.MaxKeys}.revert(ctx)
 		})
 	}
 	return keys, cmp.Or(all.Wait(), ctx.Err())
@@ -213,77 +218,6 @@ func (r *Revert) checkConditions(ctx context.Context) error {
 		return fmt.Errorf("nothing was reverted, and the module %s has no version %d", r.Module, r.ModuleVersion)
 	}
 	return nil
-}
-
-// revert gives all of a group's keys their old values in one operation, or none of them.
-func (r *Revert) revert(ctx context.Context, group []*Key) error {
-	verdicts, versions, err := r.judge(ctx, group)
-	if err != nil {
-		return err
-	}
-	if !r.DryRun && slices.Contains(verdicts, Reverted) {
-		txn := client.Txn{If: versions, Put: map[string]any{}}
-		for i, k := range group {
-			switch {
-			case verdicts[i] != Reverted:
-			case k.Value == nil:
-				txn.Delete = append(txn.Delete, k.Key)
-			default:
-				txn.Put[k.Key] = k.Value
-			}
-		}
-		if _, err := r.Cluster.Txn(ctx, txn); client.OutcomeOf(err) == client.Rejected {
-			if verdicts, _, err = r.judge(ctx, group); err != nil { // to name the key that has changed
-				return err
-			}
-			replace(verdicts, Reverted, ChangedSince)
-		} else if err != nil {
-			return err
-		}
-	}
-	for i, k := range group {
-		k.Verdict = verdicts[i]
-	}
-	return nil
-}
-
-// judge says what is to become of each of a group's keys, while they have those versions.
-func (r *Revert) judge(ctx context.Context, group []*Key) ([]Verdict, map[string]uint64, error) {
-	objects, versions := make([]client.Object, len(group)), map[string]uint64{}
-	var reads errgroup.Group
-	reads.SetLimit(object.MaxKeys)
-	for i, k := range group {
-		reads.Go(func() (err error) {
-			objects[i], err = r.Cluster.Get(ctx, k.Key)
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return nil, nil, err
-	}
-	verdicts := make([]Verdict, len(group))
-	for i, k := range group {
-		verdicts[i], versions[k.Key] = k.verdictAt(objects[i]), objects[i].Version
-	}
-	if slices.Contains(verdicts, Reverted) { // otherwise the later change may be an earlier run's revert
-		for i, k := range group {
-			if verdicts[i] == AsBefore && k.changedBy(objects[i]) { // a count that is back at its old value still has the operation in it
-				verdicts[i] = ChangedSince
-			}
-		}
-	}
-	if len(group) > object.MaxKeys || slices.Contains(verdicts, ChangedSince) || slices.Contains(verdicts, Erased) {
-		replace(verdicts, Reverted, Tied)
-	}
-	return verdicts, versions, nil
-}
-
-func replace(verdicts []Verdict, old, with Verdict) {
-	for i := range verdicts {
-		if verdicts[i] == old {
-			verdicts[i] = with
-		}
-	}
 }
 
 // changedBy reports whether anything else has changed the key by the time of some state.

@@ -65,7 +65,9 @@ func TestARevertUndoesAllOfAnOperationOrNothing(t *testing.T) {
 		"one has changed back":     {[]string{"a again", "c d"}, "c d", 1}, // bug 1843
 		"one has ended as it was":  {[]string{"a same", "same b"}, "a b", 0},
 		"as many keys as fit":      {[]string{sixteen}, sixteen, 0},
-		"too many keys":            {[]string{sixteen, "p q"}, "", 17},
+		"too many keys":            {[]string{sixteen, "p q"}, sixteen + ", q", 0}, // bug 1970
+		"too many, one changed":    {[]string{sixteen, "p newer"}, "", 16},
+		"too many, one back":       {[]string{sixteen, "p again"}, "", 16},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
