@@ -75,11 +75,16 @@ func (s *Schedule) chase(away []wire.Carried, response *wire.DropResponse, done 
 	}
 }
 
-// dropOf has the halves of the follow-up's ID in the other order than an attempt to run it.
+// chaseID has the halves of the follow-up's ID in the other order than an attempt to run it.
+// The shelf is mixed in, or two that chase it in the same millisecond would share one success, and both count it.
+func chaseID(followUp object.OpID, by object.ShelfID, now object.Millis) object.OpID {
+	return object.NewOpID(now, binary.BigEndian.Uint64(followUp[8:]), binary.BigEndian.Uint64(followUp[:8])^uint64(by)<<16)
+}
+
 func (s *Schedule) dropOf(c wire.Carried) *object.Operation {
 	f, now := c.FollowUp, s.env.WallAtZero+s.mono()
 	return &object.Operation{
-		ID: object.NewOpID(now, binary.BigEndian.Uint64(f.ID[8:]), binary.BigEndian.Uint64(f.ID[:8])), Epoch: s.env.View.Epoch(),
+		ID: chaseID(f.ID, s.leader.ID(), now), Epoch: s.env.View.Epoch(),
 		Keys: []object.Key{c.Carrier}, Writes: 1,
 		Step: &object.Step{Action: object.DropFollowUp, FollowUp: f.ID, IfPending: !f.Progress.Failed, IfFailed: f.Progress.Failed},
 	}
