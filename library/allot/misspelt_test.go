@@ -7,14 +7,10 @@ import (
 
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/library/allot"
 )
 
 func TestAWatcherOfPricesGetsPastAMisspeltRegion(t *testing.T) {
-	if knownbug.Fails(t, 1823, "the old price is charged") {
-		return
-	}
 	w := newWorld(t, 1, 100)
 	w.modules[allot.Module] = compile(allot.Module, allot.SourceFor(shop.Source)) // which watches prices
 	followAll := func(watchers int) {
