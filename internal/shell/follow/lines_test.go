@@ -132,11 +132,13 @@ func TestACursorMayNotOverwriteItsLines(t *testing.T) {
 
 func TestAnotherProgramsFileIsNoCursor(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "settings.json")
-	if err := os.WriteFile(path, []byte(`{"keep":"me"}`), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := ToPipe(os.Stdout, path, "the test"); err == nil {
-		t.Error("it would be overwritten")
+	for _, others := range []string{`{"keep":"me"}`, `{"keep":"me","source":null}`} {
+		if err := os.WriteFile(path, []byte(others), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := ToPipe(os.Stdout, path, "the test"); err == nil {
+			t.Errorf("%s would be overwritten", others)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@
 package statefile
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,13 +26,13 @@ func Read(path string, state any) (found bool, err error) {
 	return true, nil
 }
 
-// ReadNamed is Read for a path that a user has given. It refuses a file without some field that every state has, since Write would destroy it.
+// ReadNamed is Read for a path that a user has given. It refuses a file without some string that every state has, since Write would destroy it.
 func ReadNamed(path, field string, state any) error {
 	var fields map[string]json.RawMessage
 	if found, err := Read(path, &fields); !found {
 		return err
 	}
-	if fields[field] == nil {
+	if !bytes.HasPrefix(fields[field], []byte(`"`)) {
 		return fmt.Errorf("%s is not a file of progress as this command writes it, so name another", path)
 	}
 	_, err := Read(path, state)
