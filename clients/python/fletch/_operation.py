@@ -102,6 +102,21 @@ def _start(target: Callable[..., object], *args: object) -> None:
     threading.Thread(target=target, args=args, name="fletch", daemon=True).start()
 
 
+PROBE_THE_ASKED, PROBE_THE_REST, PASS_THE_SILENT = 2, 3, 4
+
+
+@dataclass(frozen=True)
+class RollCall:
+    """Finds a way past silent proxies for a serial request, whose answer may rightly take seconds. It sends only probes.
+
+    Its steps are a hedge_after apart, and it begins again whenever a proxy that has the request shows a sign of life.
+    """
+
+    began: float = 0.0
+    stepped_at: float = 0.0
+    steps: int = 0
+
+
 class Operation:
     """One request on its way to a final answer.
 
@@ -122,6 +137,7 @@ class Operation:
 
         self._under_way: dict[Proxy, Line] = {}
         self._silent: set[Proxy] = set()  # those of them that were last judged so
+        self._roll = RollCall()
         self._transfer = Transfer(hedge_after)
         self._asked: dict[Proxy, float] = {}
         self._losses: Losses = dict.fromkeys(proxies, 0.0)
@@ -172,7 +188,14 @@ class Operation:
 
     def _listen(self, now: float) -> None:
         """Probes the proxies that keep the operation waiting. If all prove silent, the next attempt is due at once."""
-        if len(self._under_way) in (0, len(self._proxies)) or self._request.serial or self._hopeless:
+        pointless = len(self._under_way) in (0, len(self._proxies)) or self._hopeless
+        if self._request.serial:
+            if pointless or any(proxy.heard_at > self._asked[proxy] for proxy in self._under_way):
+                self._roll = RollCall(now, now)
+            elif now - self._roll.stepped_at >= self._hedge_after:
+                self._call_roll(now)
+            return
+        if pointless:
             return
         self._silent.clear()
         for proxy, line in self._under_way.items():
@@ -182,6 +205,23 @@ class Operation:
             elif verdict == "silent":
                 self._silent.add(proxy)
         if len(self._silent) == len(self._under_way):
+            self._next = now
+
+    def _call_roll(self, now: float) -> None:
+        roll = self._roll = RollCall(self._roll.began, now, self._roll.steps + 1)
+        line = next(reversed(self._under_way.values()))
+        for proxy in self._proxies:
+            if roll.steps == (PROBE_THE_ASKED if proxy in self._under_way else PROBE_THE_REST):
+                _start(probe, proxy, line.branch())
+        if roll.steps < PASS_THE_SILENT:
+            return
+        self._roll = RollCall(now, now)
+        silent = [proxy for proxy in self._proxies if proxy.heard_at <= roll.began]
+        if len(silent) < len(self._proxies):
+            for proxy in silent:
+                proxy.avoid()
+                self._losses[proxy] += now - roll.began
+            self._silent = self._under_way.keys() & silent
             self._next = now
 
     def _advance(self, now: float) -> float:

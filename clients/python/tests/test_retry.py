@@ -1,3 +1,4 @@
+import socket
 import threading
 import time
 import uuid
@@ -67,6 +68,11 @@ class Retries(Case):
     def test_a_write_returns_to_a_proxy_that_failed_at_once_before_it_has_tried_all_silent_ones(self):
         client = self.client(self.proxy(unavailable, stored), *(self.proxy(silence) for _ in range(9)), timeout=20)
         self.assertEqual(client.put("k", 1), 7)
+
+    def test_a_command_gets_past_twenty_silent_proxies(self):
+        silent = [self.enterContext(socket.create_server(("127.0.0.1", 0))) for _ in range(20)]
+        client = self.client(*(f"http://127.0.0.1:{sock.getsockname()[1]}" for sock in silent), self.proxy(stored), hedge_after=0.5)
+        self.assertEqual(client.deploy("m", ""), 7)
 
     def test_every_attempt_has_the_same_id_and_failed_proxies_come_last(self):
         proxies = [self.proxy(hang_up), self.proxy(problem(504, "unknown", "timed_out")), self.proxy(unavailable), self.proxy(stored)]

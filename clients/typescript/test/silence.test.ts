@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer, type RequestListener } from "node:http";
+import { createServer, type IncomingMessage, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -70,8 +70,9 @@ test("a write with an empty ID has one ID in all its attempts, or is not sent", 
 
 test("an admin's command goes on from a silent proxy, with the same ID", async (t) => {
   const ids: unknown[] = [];
-  const silent = await serve(t, (request) => void ids.push(request.headers["idempotency-key"]));
-  const well = await serve(t, (request, response) => (ids.push(request.headers["idempotency-key"]), response.end('{"version":7}')));
+  const note = (request: IncomingMessage) => request.url === "/v1/progress" || ids.push(request.headers["idempotency-key"]); // a probe is no attempt
+  const silent = await serve(t, note);
+  const well = await serve(t, (request, response) => (note(request), response.end('{"version":7}')));
   assert.equal(await new Client({ urls: [...silent, ...well], token: "t", timeoutMs: 9_000 }).deploy("m", "source"), 7);
   assert.ok(ids[0] && ids[0] === ids[1], `the attempts had the IDs ${JSON.stringify(ids)}`);
 });

@@ -42,6 +42,10 @@ describe("silent regions", { concurrency: true }, () => {
     assert.equal(await (await behindSilentProxies(t, 3)).put("k", 1, { timeoutMs: 12_000 }), 7);
   });
 
+  test("a command gets past twenty silent proxies", async (t) => {
+    assert.equal(await (await behindSilentProxies(t, 20)).deploy("m", ""), 7);
+  });
+
   test("a watch gets past a silent region", async (t) => {
     for await (const event of (await behindSilentProxies(t, 4)).watch(["k"], { signal: AbortSignal.timeout(45_000) })) {
       if (event.type === "object") return;

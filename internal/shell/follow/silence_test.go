@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // onlyUp gives a page at the host "up", and is silent at all others.
@@ -26,9 +25,6 @@ func (onlyUp) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAFollowerGetsPastNineSilentProxies(t *testing.T) {
-	if knownbug.Fails(t, 1829, "no page has come") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		var urls []string
 		for i := range 9 {
