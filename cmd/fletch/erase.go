@@ -21,6 +21,7 @@ func newErase() *cobra.Command {
 		Use: "erase KEY...", GroupID: groupOperate, Short: "Delete keys, and rid all proxies and feeds of their values",
 		Long: `Delete keys, and rid all proxies of the values that they have had. In feeds, a marker takes each value's place.
 First it waits, for up to half an hour, until the follow-ups that would read or write the keys have run, such as a hold's timer.
+If one of those has failed, it erases nothing.
 The rest takes as long as receipts are kept, and a minute or two more. That goes on if this command is stopped.
 Backups, and whatever a consumer has copied, still have the values. See docs/erasure.md.`,
 		Example: "  fletch erase customer/77 cart/77@osaka --wait", Args: cobra.MinimumNArgs(1),

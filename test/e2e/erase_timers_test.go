@@ -44,3 +44,24 @@ def release(objects, args):
 	admin.types("delete cart/2", 0, "")
 	admin.types("erase customer/2 cart/2", 0, "deleted")
 }
+
+func TestACartIsNotErasedWhileItsFailedTimerMayBeRetried(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
+	check(t, c.Deploy(within(t), "seats", `
+def hold(objects, args, ctx):
+    objects[0].value = "one seat"
+    ctx.later(0, "seats.expire", write = [objects[0].key])
+
+def expire(objects, args):
+    fail("a mistake")
+`))
+	admin := c.admin()
+	admin.types("put customer/1 1", 0, "")
+	admin.types("call seats.hold -w cart/1", 0, "")
+	admin.types("erase customer/1 cart/1", 1, "a call of seats.expire on cart/1 has failed") // it waits until then
+	admin.types("get cart/1", 0, "one seat")
+	admin.types("get customer/1", 0, "1")
+	admin.types("follow-ups drop --all --state failed", 0, "")
+	admin.types("erase customer/1 cart/1", 0, "deleted")
+}

@@ -19,7 +19,8 @@ type CallWait struct {
 }
 
 // Await returns once no pending follow-up would read or write a key. Such a call needs the value for what it owes to
-// other objects: only a cart says which seats its timer must give back. It fails at once if one is due after the deadline.
+// other objects: only a cart says which seats its timer must give back. It fails at once if one is due after the deadline,
+// or has failed, since an operator may still retry that.
 func (w CallWait) Await(ctx context.Context, c *client.Client, key string) error {
 	for told := ""; ; {
 		seen, err := lookForCalls(ctx, c, key)
@@ -51,18 +52,19 @@ type look struct {
 func lookForCalls(ctx context.Context, c *client.Client, key string) (look, error) {
 	o, err := c.Get(ctx, key) // and not by a transaction, whose receipt would have the value
 	seen := look{version: o.Version}
-	for range 2 {
+	for _, state := range []client.FollowUpState{client.Pending, client.Failed, client.Pending, client.Failed} {
 		if err == nil && o.Exists() && seen.obstacle == "" { // no call can need a value that is gone already
-			seen.obstacle, seen.due, err = lastCallOn(ctx, c, key)
+			seen.obstacle, seen.due, err = lastCallOn(ctx, c, key, state)
 		}
 	}
 	return seen, err
 }
 
-// lastCallOn describes the last of the pending calls that would read or write a key, or why there may be one. It returns "" if there is none.
-func lastCallOn(ctx context.Context, c *client.Client, key string) (obstacle string, due time.Time, err error) {
+// lastCallOn describes the last of the calls in some state that would read or write a key, or why there may be one. It returns "" if there is none.
+// One that has failed is an error, since no wait ends that.
+func lastCallOn(ctx context.Context, c *client.Client, key string, state client.FollowUpState) (obstacle string, due time.Time, err error) {
 	for after := ""; ; {
-		page, err := c.ListFollowUpsOf(ctx, key, client.Pending, after, 100)
+		page, err := c.ListFollowUpsOf(ctx, key, state, after, 100)
 		if err != nil {
 			return "", due, err
 		}
@@ -70,7 +72,12 @@ func lastCallOn(ctx context.Context, c *client.Client, key string) (obstacle str
 			obstacle = fmt.Sprintf("the shelves %v do not say whether they have calls for %s", page.Unanswered, key)
 		}
 		for _, f := range page.FollowUps {
-			if slices.Contains(slices.Concat(f.Write, f.Read), key) && f.Due.After(due) {
+			switch {
+			case !slices.Contains(slices.Concat(f.Write, f.Read), key):
+			case f.Failed:
+				return "", due, fmt.Errorf("a call of %s on %s has failed, and may need the value when it is retried. "+
+					"Retry it or drop it first: `fletch follow-ups list --state failed --key %s` shows it", f.Procedure, key, key)
+			case f.Due.After(due):
 				obstacle, due = fmt.Sprintf("a call of %s on %s is due at %s", f.Procedure, key, f.Due.Format(time.RFC3339)), f.Due
 			}
 		}
