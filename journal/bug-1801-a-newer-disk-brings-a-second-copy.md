@@ -26,7 +26,7 @@ If most voters of another shelf answer, and no log has a mark that was known bef
 
 **Cost.** While one shelf is stopped on old disks, so is every shelf with a majority of restarted voters. In the case above that is six shelves of six, where it was one. Each asks all proxies again once a second.
 An answer to an inquiry grows by about 20 bytes for each shelf of the cluster. An ordinary failover asks nobody, as before.
-Lanes are compared as far as the candidate has applied its log. So it may say `old_disks` of a move that it has but has not applied. That follows from the code, and was not seen.
+Lanes were at first compared only as far as the candidate had applied its log, which was [bug 1960](bug-1960-a-sound-shelf-passes-for-old-disks.md).
 
 **What it does not cover.** These follow from the code too, and were not played.
 - Cluster version 2, and an operator who confirms disks that are copies.

@@ -113,3 +113,42 @@ func TestRestartedVotersGoOnOnceTheShelfOnOldDisksIsRecovered(t *testing.T) {
 		s.MustPut("osaka-2", s.Create("osaka-2"), "2")
 	}, story.Pull)
 }
+
+// The giver's disks have its last give, but not yet that this has committed.
+func TestAShelfThatWaitedForOldDisksIsNotTakenForOneOfThem(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		giver, keys := s.Shelf("virginia-2"), []object.Key{s.Create("virginia-2"), s.Create("virginia-2")}
+		d := doom(s)
+		s.MustPut("osaka-2", d.key, "1")
+		s.Advance(3 * time.Second)
+		for _, key := range keys {
+			s.MustPut("osaka-2", key, "1")
+		}
+		for _, m := range s.Machines() {
+			m.Kill()
+		}
+		f := forgottenMove{doomedShelf: d, newer: copyDisks(s)}
+		for _, m := range d.voters {
+			d.rollBack[m]()
+		}
+		for _, m := range s.Machines() {
+			m.Restart()
+		}
+		s.Advance(10 * time.Second)
+		f.expectCause(giver, diagnosis.NoPartner)
+		for _, m := range d.voters {
+			f.newer[m]()
+			m.Restart()
+		}
+		s.Await("the giver goes on", func() bool {
+			outage := outageOf(s, giver)
+			if outage.Cause == string(diagnosis.OldDisks) {
+				s.T.Fatalf("the status says %+v", outage)
+			}
+			return outage.Cause == ""
+		})
+		for _, key := range keys {
+			s.Expect("virginia-2", key, "1")
+		}
+	}, story.Pull)
+}

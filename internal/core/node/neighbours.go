@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -31,7 +33,7 @@ type neighbourWait struct {
 	// lacked has the marks that no log had in the last inquiry. Answers are not of one moment, so only the next one proves a loss.
 	lacked   map[object.ShelfID]object.Mark
 	wentBack map[object.ShelfID]bool
-	// lacksMove is set if one of those has a leader again, and has settled a move that this replica has not applied.
+	// lacksMove is set if one of those has a leader again, and has settled a move that this replica's log lacks.
 	lacksMove bool
 	judgedAt  time.Duration
 }
@@ -44,7 +46,7 @@ type logsOf struct {
 }
 
 // allow judges a complete inquiry. If it returns false, it takes a later one.
-func (n *neighbours) allow(own *shelf.State, answered func(object.ProxyID) bool, known func(object.ShelfID) object.Mark) bool {
+func (n *neighbours) allow(own *shelf.State, unapplied iter.Seq[[]byte], answered func(object.ProxyID) bool, known func(object.ShelfID) object.Mark) bool {
 	wait := n.waits[own.ID]
 	if wait == nil {
 		wait = &neighbourWait{wentBack: map[object.ShelfID]bool{}}
@@ -56,7 +58,7 @@ func (n *neighbours) allow(own *shelf.State, answered func(object.ProxyID) bool,
 		switch of := logs[other.ID]; {
 		case other.ID == own.ID || other.Ended() || other.State == atlas.Creating:
 			delete(wait.wentBack, other.ID)
-		case of.leader != nil && wait.wentBack[other.ID] && lacksMove(own, of.leader):
+		case of.leader != nil && wait.wentBack[other.ID] && lacksMove(own, unapplied, of.leader):
 			wait.lacksMove = true
 		case of.leader != nil:
 			delete(wait.wentBack, other.ID)
@@ -107,10 +109,32 @@ func (w *neighbourWait) askAt() time.Duration {
 	return w.judgedAt + askAgainAfter
 }
 
-func lacksMove(own *shelf.State, other *wire.LogEnd) bool {
+// lacksMove reports whether another shelf has settled a move that is neither in a state nor in the committed entries that follow it.
+func lacksMove(own *shelf.State, unapplied iter.Seq[[]byte], other *wire.LogEnd) bool {
+	given, taken, sealed := map[shelf.Lane]uint64{}, map[shelf.Lane]uint64{}, own.Sealed
+	for data := range unapplied {
+		var entry shelf.Entry
+		if _, err := entry.UnmarshalMsg(data); err != nil {
+			panic(fmt.Sprintf("shelf %d: %v", own.ID, err))
+		}
+		for _, c := range entry {
+			switch {
+			case c.Give != nil:
+				given[c.Give.Lane]++
+			case c.AdoptGive != nil:
+				given[shelf.Lane{Peer: c.AdoptGive.Taker, Express: true}]++
+			case c.Take != nil:
+				taken[shelf.Lane{Peer: c.Take.Giver, Express: c.Take.Express}]++
+			case c.Seal:
+				sealed = true
+			}
+		}
+	}
 	return slices.ContainsFunc(other.Lanes, func(far wire.SettledLane) bool {
-		near := own.Lane(shelf.Lane{Peer: other.Last.Shelf, Express: far.Express})
-		return far.Peer == own.ID && (far.Taken > near.Given || far.Given > near.Taken)
+		id := shelf.Lane{Peer: other.Last.Shelf, Express: far.Express}
+		near := own.Lane(id)
+		// No take follows a seal. The other has retrieved the later parcels, and still counts them.
+		return far.Peer == own.ID && (far.Taken > near.Given+given[id] || !sealed && far.Given > near.Taken+taken[id])
 	})
 }
 

@@ -173,7 +173,7 @@ func (w *witness) AskedSince(id replica.GroupID, since time.Duration) bool {
 	}
 	answered := func(p object.ProxyID) bool { return w.answered[p] > since }
 	known := func(other object.ShelfID) object.Mark { return w.of(other).Mark }
-	if s := w.replicas.shelf(object.ShelfID(id)); s != nil && !w.neighbours.allow(s.state, answered, known) {
+	if s := w.replicas.shelf(object.ShelfID(id)); s != nil && !w.neighbours.allow(s.state, s.group.Unapplied, answered, known) {
 		w.wanted[id] = inquiry{w.neighbours.waits[s.id].askAt(), w.env.Now}
 		return false
 	}

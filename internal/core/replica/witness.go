@@ -151,6 +151,22 @@ func (g *Group) commitToMark() {
 	}
 }
 
+// Unapplied yields the data of the entries that a witness knows to have committed, and that this replica has not applied.
+// After a start, those wait for a leader.
+func (g *Group) Unapplied(yield func([]byte) bool) {
+	marked := g.host.Witnesses.Mark(g.id).Index
+	if marked <= g.applied || g.refuted() {
+		return
+	}
+	entries, err := g.log.Entries(g.applied+1, marked+1, math.MaxUint64)
+	must(err)
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 && !yield(e.GetData()) {
+			return
+		}
+	}
+}
+
 // startOver has the disk set the log aside, and goes on as an empty replica that keeps its vote.
 func (g *Group) startOver() {
 	g.Advance()
