@@ -78,6 +78,12 @@ func TestTheLastReleasesClusterTakesARestoreOnceItIsRaised(t *testing.T) {
 		check(t, p.Start())
 		c.settle()
 	}
+	eventually(t, func() error { // the cluster may have settled by a report from before the last restart
+		if status := admin.types("status", 0, ""); !strings.Contains(status, fmt.Sprint("Every proxy supports version ", current.Newest)) {
+			return errors.New(status)
+		}
+		return nil
+	})
 	admin.types(fmt.Sprint("raise-version ", current.Newest), 0, fmt.Sprintf("The cluster is at version %d.", current.Newest))
 	admin.types("restore "+writeFile(t, "items.jsonl", `{"key":"seat","value":"sold"}`), 0, "are restored")
 	admin.types("get seat", 0, `"sold"`)
