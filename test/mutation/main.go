@@ -139,7 +139,7 @@ func try(b breakage, intactOutput string) (complaint string, err error) {
 
 func runTest(b breakage, flags ...string) string {
 	pattern := "^" + strings.ReplaceAll(b.test, "/", "$/^") + "$"
-	args := slices.Concat([]string{"test", "-v", "-vet=off", "-timeout=2m", "-run", pattern}, flags)
+	args := slices.Concat([]string{"test", "-v", "-vet=off", "-tags=quiet", "-timeout=2m", "-run", pattern}, flags)
 	cmd := exec.Command("go", args...)
 	cmd.Dir = b.pkg // whose module may be any
 	output, err := cmd.CombinedOutput()
