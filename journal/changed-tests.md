@@ -646,3 +646,25 @@ A run of all breakages at 78e9e8e3 found these. None was dropped, each is caught
 | "Tiny objects of a restore are bounded only by the size of their lines" | A restore's first batches are now small | Its test has ten times the objects |
 | "A new store writes to a log of Pebble's older format" | The count of synced writes now showed the damage | Its test sets that count to 0 |
 | Seven others | They no longer compiled | They follow their lines |
+
+### Those changes, and the tests of bugs 1903 to 1914, judged by somebody else
+Each of the first four was seen to catch its breakage.
+
+| Test or breakage | Verdict |
+|---|---|
+| `TestDamageBeforeTheLastWriteIsFoundInTheFirstLogToo` | Stricter. It demands the same refusal, and takes one piece of evidence from the store |
+| `TestAProxyThatWasPausedReportsNoOutage` | Stricter. The old pause and the demand stay, and the proxy no longer wakes to heartbeats that would reassure it |
+| "Silent keepers count as lacking the records", and "a plan that has never served outranks a better survivor" | Sound. Both edits of each remove the rule that it names, and its test then shows lost changes or an old value. They no longer show that the first guard is needed by itself |
+| Bugs 1907, 1911, 1912 and 1913 | Each asserts the README's symptom. That of 1912 calls the upkeep, and starves nothing |
+| Bug 1914 | It does now. Its pattern also took "leaders changed 0 times" from a restore that had not ended |
+| Bugs 1903 and 1904 | They assert a backlog 10 s after the fault. They do not assert 30 s, a sale's holder, or the spread to other regions, though every operation waits in both |
+| Bug 1905 | It asserts the backlog during a rush of 4 s, and neither the 504s nor the minute |
+| Bug 1906 | It asserts that answers cease, from which the README's growing waits follow. Its rate is that of slow cores |
+| Bugs 1908, 1909 and 1910 | They assert the cause: the quotas, the priority of a read, and whose use is counted. None shows the effect on a client |
+
+These were changed by the same reviewer, and have not been judged by another.
+
+| Test | Change |
+|---|---|
+| `TestTheLastReleasesClusterTakesARestoreOnceItIsRaised` | It waits until the status shows the new release on every proxy. A cluster can count as settled by reports from before a restart, and would then refuse the rise. That was read in the code, and not seen |
+| `TestMessagesGoAroundABrokenPair` | It is the same test, but runs on an idle machine, because of [bug 1912](bug-1912-a-starved-proxy-drops-messages.md) |

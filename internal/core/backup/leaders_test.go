@@ -15,7 +15,7 @@ import (
 )
 
 func TestARestoreOverNarrowLinksChangesNoLeader(t *testing.T) {
-	if knownbug.Fails(t, 1914, `leaders changed \d+ times`) {
+	if knownbug.Fails(t, 1914, `leaders changed [1-9]\d* times`) {
 		return
 	}
 	s, b := story.Sized(t, 3, 2), &sim.Backup{}
