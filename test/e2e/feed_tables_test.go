@@ -192,3 +192,24 @@ func TestATableMayBeNamedLikeAPartOfItsFollowersSQL(t *testing.T) {
 		expectRows(t, url, table, 3)
 	}
 }
+
+// Bug 1981.
+func TestASnapshotMendsATableThoughItsFirstPageComesAfterTheNextCount(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	table, err := follow.ToPostgres(url, "orders", "the test", time.Hour)
+	check(t, err)
+	defer func() { _ = table.Close() }()
+	_, err = table.Resume(t.Context())
+	check(t, err)
+	changes := []client.FeedChange{{Key: "k", Version: 1, Value: []byte("1")}}
+	check(t, table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "1", Changes: changes}}))
+	psql(t, url, "DELETE FROM orders")
+	if _, err := table.Resume(t.Context()); !follow.IsGap(err) {
+		t.Fatalf("it resumes with %v", err)
+	}
+	psql(t, url, "VACUUM FULL orders") // which makes a count due, as time does
+	check(t, table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "2", Snapshot: true, Changes: changes}, BeginsSnapshot: true}))
+	check(t, table.Keep(t.Context(), follow.Step{FeedPage: client.FeedPage{Cursor: "3"}}))
+	expectRows(t, url, "orders", 1)
+}

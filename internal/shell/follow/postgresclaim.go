@@ -144,7 +144,7 @@ func (t *Table) checkStorage(ctx context.Context, tx pgx.Tx) error {
 		return err
 	}
 	lacksRows, err := t.countRows(ctx, tx)
-	if lacksRows {
+	if lacksRows && t.whole { // or else Resume has reported it, and this step sees to it
 		return fmt.Errorf("the table %s has lost rows", t.name) // which judge lets pass, so that Resume sees to it
 	}
 	return err
