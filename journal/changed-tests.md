@@ -612,6 +612,19 @@ What the earlier sections list as weaker:
 | `TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks` | It is still expected to fail. A write that ends as unknown now counts as its symptom, like one that waits |
 | `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | Two seconds of checkouts follow its phases, and it demands the same. Shoppers think for a second, so seats that were freed and held again in the last one could never be sold. After the fix of bug 1720, two were |
 
+### The tests of the core's last fixes, judged by somebody who wrote none of them
+| Test | Verdict |
+|---|---|
+| `TestRegionLossThenOneRestartCanBeRecovered` | Stricter. Both ways back run at both versions and demand that the atlas had stopped. The first order at version 3 demands that it has not, and that every key is read |
+| `TestManyGiversDoNotFillOneTaker` | Stricter. It has the same load and limit, watches until every operation has its answer, and wants half to succeed. It catches both breakages of bug 177 |
+| `TestNothingIsAnsweredBeforeItCommits` | As strict. The writes are still stalled during the read, which must give the old value within the same 25 ms. It catches its three breakages |
+| `TestARestoreSendsAShelfNoMoreThanItsWindow` | As strict. Only the choice of a proxy is no longer left to chance |
+| `TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks` | Its load and demand are the same. Its expected failure takes one more symptom, which is a worse one: the fix of bug 1720 has made bug 1640 worse |
+| The breakages of barred voters | As strict, and all seven are caught. So is counting only a barred voter's votes, or only its acknowledgements. The tests of barred voters miss counting only its echoes toward a lease, which the old breakages did not try alone either |
+| `TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver` | It is no longer expected to fail, and the breakages of bug 1720 are caught |
+| Two stories of a silent origin, `TestAReadAtAVoterHasAWitnessOutsideItsShelf`, and `TestAVoterAmongManySilentNeighboursFindsAWitnessElsewhere` | As strict. Their steps have only moved into shared functions |
+| `TestNothingElseShowsACommitBeforeItHasAWitness` | Stricter. It adds a rejection and a failed condition |
+
 ### Six of the last changes, judged by somebody else
 | Test | Verdict |
 |---|---|
