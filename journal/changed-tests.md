@@ -681,3 +681,5 @@ These were changed by the same reviewer, and have not been judged by another.
 |---|---|
 | `TestTheLastReleasesClusterTakesARestoreOnceItIsRaised` | It waits until the status shows the new release on every proxy. A cluster can count as settled by reports from before a restart, and would then refuse the rise. That was read in the code, and not seen |
 | `TestMessagesGoAroundABrokenPair` | It is the same test, but runs on an idle machine, because of [bug 1912](bug-1912-a-starved-proxy-drops-messages.md) |
+
+`TestFletchTestAnswersAsAClusterDoes` now gives its user `aud`, `iat` and `exp`, as it already gave her `iss`. Since the fix of [bug 1626](bug-1626-a-rule-cannot-see-the-audience.md) a cluster shows those claims, and `fletch test` has only the claims that a test gives. The comparison is as exact as before.

@@ -5,7 +5,7 @@ A review of the documents at 4fe11fcb found 14 warnings that stood in for a safe
 ## Warnings
 | The warning | State |
 |---|---|
-| Never restore or clone disks | **Stays.** No setting causes this. Restored voters now stop in more cases. Bugs [1461](bug-1461-no-witness-is-left.md), [1720](bug-1720-a-move-has-no-witness-of-its-giver.md) and [1192](bug-1192-no-witnesses-at-version-1.md) are open |
+| Never restore or clone disks | **Stays.** No setting causes this. Restored voters now stop in more cases. Bugs [1461](bug-1461-no-witness-is-left.md) and [1192](bug-1192-no-witnesses-at-version-1.md) are open |
 | The status prints `confirm-disk`, which can lose writes | Stays. The default is to wait, which loses nothing. The command is the operator's word on what [no proxy can know](bug-33-restart-after-a-lost-region.md#the-bounds), and is printed with that condition |
 | A join under a used name removes a running proxy | Stays, as a promise: it is how a proxy returns with an empty disk. It costs no more than that proxy's death, and is [refused while a shelf needs it](bug-31-remove-of-a-needed-voter.md) |
 | Without `Idempotency-Key`, nginx can apply a write twice | **Stays** for plain HTTP behind a balancer of one's own. The clients always send an ID, and the shipped balancers resend only what has had no effect. A copy without an ID has the same bytes as a second write, so a proxy could only refuse all such writes, which the API promises to take. See [bug 1170](bug-1170-host-taken-for-proof.md) |
@@ -32,7 +32,7 @@ A review of the documents at 4fe11fcb found 14 warnings that stood in for a safe
 | 7 | A report names every key that it has touched | It names 20,000 of each kind | It counts all, and the logs name all. Keys that only lost disks knew [cannot be named](what-a-recovery-cannot-know.md) |
 | 8 | The first release's clients still work | They get 410 on recovered keys | The guarantees say both. Without an epoch, a new ID looks like a retry of a lost write. [Bug 1151](bug-1151-a-restored-cluster-refuses-bare-ids.md) is open |
 | 9 | Two clusters never run under one identity | The recovery's page describes two | The promise stands, and that page now names the two cases outside it. At version 1 the roll cannot be stored. Most of an earlier roll, on disks of that time and out of reach, sees just what it would after a power cut at that time |
-| 10 | A feed has every change or a gap, and is as safe as its writes | `rewound` came late, and leavers did not wait | [The stronger promise is kept](feeds-as-safe-as-writes.md), but for open [bug 1732](bug-1732-oldest-skips-absent-voters.md) |
+| 10 | A feed has every change or a gap, and is as safe as its writes | `rewound` came late, and leavers did not wait | [The stronger promise is kept](feeds-as-safe-as-writes.md) |
 | 11 | Only a feed keeps an erased value longer | So do logs that are set aside, and stranded receipts | The page lists every place. The weaker statement was the true one |
 | 12 | Nothing is served after a revocation | A proxy that is cut off shows its status | The guarantees name the exception. Without it, no operator could see into an outage |
 | 13 | A follow-up is never early | It counts from a `ctx.now` that may lag | The page says from what it counts |

@@ -27,6 +27,24 @@ Two later fixes are on every write's path too: the wait for a witness outside th
 | Its p99, ms | 179, 177, 175 | 183, 188, 184 |
 | Processor time for an operation, µs | 819, 778, 809 | 948, 967, 945 |
 
-**The median has more than doubled.** With two proxies in a region both vote, so the witness is abroad. The simulator says that a third proxy removes that wait, but no real run has shown it. We kept the fix, since the bug lost confirmed writes without a sign.
+**The median has more than doubled.** With two proxies in a region both vote, so the witness is abroad. A third proxy [removes most of that wait](#the-round-as-a-whole). We kept the fix, since the bug lost confirmed writes without a sign.
 
 Both builds answered all of `rough-day` there. On cores that other work kept full, the new build fell to almost no answers within seconds, in both of two runs. The old one was not run like that.
+
+## The round as a whole
+The first command ran at 4fe11fcb and at ae33f184 in turn, three times each, on the quiet machine. So did the same with `--regions 7 --proxies 3`. These are the figures of the second phase. Every history passed its check.
+
+| Proxies in a region | | 4fe11fcb | ae33f184 |
+|---|---|---|---|
+| 2 | A regional checkout's median, ms | 22.5, 22.4, 22.5 | 47.0, 47.3, 48.2 |
+| 2 | Its p99, ms | 70, 70, 70 | 148, 146, 147 |
+| 2 | A regional read's median, ms | 25.0, 25.0, 25.1 | 46.8, 47.3, 47.7 |
+| 2 | A remote checkout's p99, ms | 236, 236, 236 | 290, 305, 289 |
+| 2 | Processor time for an operation, µs | 713, 689, 728 | 973, 990, 1,016 |
+| 3 | A regional checkout's median, ms | 22.4, 22.5, 22.3 | 25.7, 25.6, 26.1 |
+| 3 | Its p99, ms | 27, 25, 25 | 39, 32, 33 |
+| 3 | A regional read's median, ms | 24.3, 24.2, 24.1 | 25.7, 25.5, 25.9 |
+| 3 | A remote checkout's p99, ms | 182, 183, 182 | 191, 189, 191 |
+| 3 | Processor time for an operation, µs | 783, 780, 757 | 995, 998, 1,028 |
+
+**A third proxy in each region removes most of the wait,** as the simulator had said: the median grows by 15%, and not by 110%. An operation takes 27 to 44% more processor time in both layouts. That has not been traced to single fixes, and no run measured what it does to capacity.

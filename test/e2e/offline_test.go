@@ -90,7 +90,8 @@ type comparedStep struct {
 
 func comparedSteps() (steps []*comparedStep) {
 	var service map[string]any
-	ann := map[string]any{"sub": "auth0|7", "iss": issuer.ID, "age": 30, "tags": []string{"a"}}
+	now := time.Now().Unix()
+	ann := map[string]any{"sub": "auth0|7", "iss": issuer.ID, "aud": issuer.Audience, "iat": now, "exp": now + 3600, "age": 30, "tags": []string{"a"}}
 	staff := map[string]any{"sub": "bob", "iss": issuer.ID, "staff": true}
 	add := func(user map[string]any, function, write, read, args string) {
 		steps = append(steps, &comparedStep{Procedure: "both." + function, Write: strings.Fields(write), Read: strings.Fields(read), Args: json.RawMessage(args), User: user})
