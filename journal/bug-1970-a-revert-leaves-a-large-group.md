@@ -21,4 +21,6 @@ All these writes have IDs that end in a hash of the group's keys and versions. A
 
 **Tests.** Those of `undo/steps_test.go`, which all fail without the fix. On real proxies, 600 carts were reverted plainly, after SIGKILL and SIGINT, while a proxy was killed, and with writes to the block or a cart in between.
 
+**What is left.** If the bad code changes the group between two runs, the hash differs. The second then names the rest as `tied` and ends with 1, and `--split` reverts that.
+
 **Cost.** Such a group is not reverted atomically, and a key that is written before its turn disagrees with the rest. Its IDs have 42 free bits in each millisecond. The command keeps four bytes for each write that no procedure has made.
