@@ -683,3 +683,5 @@ These were changed by the same reviewer, and have not been judged by another.
 | `TestMessagesGoAroundABrokenPair` | It is the same test, but runs on an idle machine, because of [bug 1912](bug-1912-a-starved-proxy-drops-messages.md) |
 
 `TestFletchTestAnswersAsAClusterDoes` now gives its user `aud`, `iat` and `exp`, as it already gave her `iss`. Since the fix of [bug 1626](bug-1626-a-rule-cannot-see-the-audience.md) a cluster shows those claims, and `fletch test` has only the claims that a test gives. The comparison is as exact as before.
+
+A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPair` among the quiet tests. Its body is the same, but it no longer runs beside other tests or under the race detector, so its conditions are easier. The expected failure of [bug 1912](bug-1912-a-starved-proxy-drops-messages.md) shows what it hit there. The changes to the restore into a raised cluster and to the test of bug 1914 are stricter.
