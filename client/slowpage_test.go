@@ -102,3 +102,28 @@ func TestAReaderOfAFeedGetsPastSilentProxies(t *testing.T) {
 		})
 	}
 }
+
+// answersOnlyProbes is a behindSilence whose silent proxies pass a roll call.
+type answersOnlyProbes struct{ behindSilence }
+
+func (a answersOnlyProbes) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/progress" {
+		return inMemory(succeed).RoundTrip(r)
+	}
+	return a.behindSilence.RoundTrip(r)
+}
+
+// Bug 1828.
+func TestAReaderOfAFeedGetsPastProxiesThatAnswerOnlyProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		page := func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"cursor":"next"}`) }
+		urls := strings.Fields("http://silent1 http://silent2 http://silent3 http://up")
+		c, err := client.New(client.Config{URLs: urls, Token: "t", Timeout: 10 * time.Second, Transport: answersOnlyProbes{behindSilence{up: page}}})
+		if err == nil {
+			_, err = c.ReadFeed(t.Context(), "orders", client.FeedRead{Cursor: "first"})
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

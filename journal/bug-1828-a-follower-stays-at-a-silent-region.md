@@ -10,6 +10,6 @@ Found by: a test of the clients, on real processes
 
 **Fix.** Attempts are planned by the client's timeout again, and an attempt that such an end cuts short counts as silent.
 
-**Test.** `TestAReaderOfAFeedGetsPastSilentProxies`.
+**Tests.** `TestAReaderOfAFeedGetsPastSilentProxies`, and `TestAReaderOfAFeedGetsPastProxiesThatAnswerOnlyProbes`, which no probe can make pass.
 
 **Cost.** None. [Bug 1829](bug-1829-a-follower-behind-many-silent-proxies.md) is what 4fe11fcb had too.
