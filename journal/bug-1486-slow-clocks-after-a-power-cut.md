@@ -18,7 +18,7 @@ The date in an ID could, if the client's own clock made it, but Fletch's clients
 
 **Clocks that are plainly slow.** If the clocks are slower than the outage was long, the proxies can see that they are wrong, though not by how much.
 From cluster version 3, an atlas that resumes over 10 s behind its own `Past` opens a span in `Untimed`, which ends when the clocks are believed again. A start from a time within it gets a `dropped` gap of shelf 0.
-That gap is needless if a machine stayed up and counted the stop. We did not tell the two apart, since a proxy that counts on under a standing `Past` reports the same. This was played only on the simulator.
+That gap is needless if a machine stayed up and counted the stop. We did not tell the two apart, since a proxy that counts on under a standing `Past` reports the same. On six real proxies that were killed and came back ten minutes slow, such a start got the gap, also after the repair. Under right clocks none did.
 
 **Why it is open.** Beside the bound, these get no gap. They follow from the code.
 - A holder that has joined or booted since a step of the clocks, while the atlas's voters ran on.

@@ -28,7 +28,7 @@ If most voters of another shelf answer, and no log has a mark that was known bef
 An answer to an inquiry grows by about 20 bytes for each shelf of the cluster. An ordinary failover asks nobody, as before.
 Lanes were at first compared only as far as the candidate had applied its log, which was [bug 1960](bug-1960-a-sound-shelf-passes-for-old-disks.md).
 
-**What it does not cover.** These follow from the code too, and were not played.
+**What it does not cover.** These are [bug 2000](bug-2000-a-second-copy-where-no-voter-waits.md).
 - Cluster version 2, and an operator who confirms disks that are copies.
 - The wait is in memory. Say that only a follower's newer disk of the taker returns, and the giver's voter with the longest log starts on its old copy after that. It then compares no lanes.
 - A taker of which most voters are silent, and excused, is not seen to have gone back.

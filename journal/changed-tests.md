@@ -685,3 +685,9 @@ These were changed by the same reviewer, and have not been judged by another.
 `TestFletchTestAnswersAsAClusterDoes` now gives its user `aud`, `iat` and `exp`, as it already gave her `iss`. Since the fix of [bug 1626](bug-1626-a-rule-cannot-see-the-audience.md) a cluster shows those claims, and `fletch test` has only the claims that a test gives. The comparison is as exact as before.
 
 A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPair` among the quiet tests. Its body is the same, but it no longer runs beside other tests or under the race detector, so its conditions are easier. The expected failure of [bug 1912](bug-1912-a-starved-proxy-drops-messages.md) shows what it hit there. The changes to the restore into a raised cluster and to the test of bug 1914 are stricter.
+
+## The tests of bugs 1801 and 1941, judged by somebody else
+| Test | Verdict |
+|---|---|
+| `TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject` | Stricter. The fault is the same. The expected failure passed on a refusal, and this one demands no old read, the cause in the status, and then one copy that takes writes. Both cases fail without the wait, and the follower's fails without the comparison of lanes |
+| `TestAnAllotmentThatOpensAfterItsWatcherHasEndedFollowsThePrices` | It fails with the library from before either fix, that of bug 1891 or of 1941. But it checked only the last of its 14 changes, and so no longer the first. The reviewer has added a check of the copy after each |

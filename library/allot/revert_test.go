@@ -55,6 +55,9 @@ func TestAnAllotmentThatOpensAfterItsWatcherHasEndedFollowsThePrices(t *testing.
 		w.writes[object.Key(prices)]++
 		now += 5000
 		runAllBut("")
+		if copied := string(w.objects[allot.PriceCopyKey(prices, "sydney")]); !strings.Contains(copied, fmt.Sprintf("[%d,7,7,7]", price)) {
+			t.Fatalf("at a price of %d, the copy is %s", price, copied)
+		}
 	}
 	order := w.atAllotments("sydney", shop.Checkout, 1, w.cart(1, "sydney"), block(0))
 	if !strings.Contains(string(order.Result), `"price":7,`) {

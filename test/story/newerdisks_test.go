@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
@@ -59,6 +60,13 @@ func (f forgottenMove) giveBack(machines ...*sim.Machine) {
 	f.Advance(10 * time.Second)
 }
 
+func (f forgottenMove) takersFollower() *sim.Machine {
+	voters := votersOf(f.Stage, f.taker)
+	return voters[slices.IndexFunc(voters, func(m *sim.Machine) bool {
+		return m.Region == "virginia" && m.Name != "virginia-2" && !slices.Contains(f.voters, m)
+	})]
+}
+
 func (f forgottenMove) expectOneCopy() {
 	f.T.Helper()
 	f.Expect("osaka-2", f.key, "1")
@@ -68,13 +76,8 @@ func (f forgottenMove) expectOneCopy() {
 
 func TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject(t *testing.T) {
 	for name, first := range map[string]func(f forgottenMove) *sim.Machine{
-		"the taker's holder": func(f forgottenMove) *sim.Machine { return f.Machine("virginia-2") },
-		"a follower that has not heard from the giver": func(f forgottenMove) *sim.Machine {
-			voters := votersOf(f.Stage, f.taker)
-			return voters[slices.IndexFunc(voters, func(m *sim.Machine) bool {
-				return m.Region == "virginia" && m.Name != "virginia-2" && !slices.Contains(f.voters, m)
-			})]
-		},
+		"the taker's holder":                           func(f forgottenMove) *sim.Machine { return f.Machine("virginia-2") },
+		"a follower that has not heard from the giver": forgottenMove.takersFollower,
 	} {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
@@ -87,6 +90,33 @@ func TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject(t *testing.T) {
 			}, story.Pull)
 		})
 	}
+}
+
+func TestANewerDiskLeavesOneCopyWhereNoVoterHasWaitedForIt(t *testing.T) {
+	expectNoSecondCopy := func(f forgottenMove) {
+		f.giveBack(f.Machine("virginia-2"))
+		giver, taker := f.Get("osaka-2", f.key).Outcome.Got, f.Get("virginia-2", f.key).Outcome.Got
+		if len(giver) > 0 && len(taker) > 0 && giver[0].Version != taker[0].Version {
+			f.T.Fatalf("%s has two copies: %s and %s", f.key, giver[0].JSON, taker[0].JSON)
+		}
+	}
+	t.Run("at cluster version 2", func(t *testing.T) {
+		if knownbug.Fails(t, 2000, "has two copies") {
+			return
+		}
+		story.RunAt(t, 2, func(s *story.Stage) { expectNoSecondCopy(forgetMove(s)) }, story.Pull)
+	})
+	t.Run("when the giver's voters restart after a follower's disk is back", func(t *testing.T) {
+		if knownbug.Fails(t, 2000, "though 1 was acknowledged") {
+			return
+		}
+		story.Run(t, func(s *story.Stage) {
+			f := forgetMove(s)
+			f.giveBack(f.takersFollower())
+			restartAfter(s, time.Second, f.voters...)
+			expectNeverStale(s, "osaka-2", f.key, 15*time.Second)
+		}, story.Pull)
+	})
 }
 
 func TestRestartedVotersWaitForAShelfOnOldDisksAndThenLoseNothing(t *testing.T) {
