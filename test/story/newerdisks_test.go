@@ -74,6 +74,15 @@ func (f forgottenMove) expectOneCopy() {
 	f.Expect("virginia-2", f.key, "2")
 }
 
+// expectNoSecondCopy lets either end refuse.
+func (f forgottenMove) expectNoSecondCopy() {
+	f.T.Helper()
+	giver, taker := f.Get("osaka-2", f.key).Outcome.Got, f.Get("virginia-2", f.key).Outcome.Got
+	if len(giver) > 0 && len(taker) > 0 && giver[0].Version != taker[0].Version {
+		f.T.Fatalf("%s has two copies: %s and %s", f.key, giver[0].JSON, taker[0].JSON)
+	}
+}
+
 func TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject(t *testing.T) {
 	for name, first := range map[string]func(f forgottenMove) *sim.Machine{
 		"the taker's holder":                           func(f forgottenMove) *sim.Machine { return f.Machine("virginia-2") },
@@ -93,18 +102,15 @@ func TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject(t *testing.T) {
 }
 
 func TestANewerDiskLeavesOneCopyWhereNoVoterHasWaitedForIt(t *testing.T) {
-	expectNoSecondCopy := func(f forgottenMove) {
-		f.giveBack(f.Machine("virginia-2"))
-		giver, taker := f.Get("osaka-2", f.key).Outcome.Got, f.Get("virginia-2", f.key).Outcome.Got
-		if len(giver) > 0 && len(taker) > 0 && giver[0].Version != taker[0].Version {
-			f.T.Fatalf("%s has two copies: %s and %s", f.key, giver[0].JSON, taker[0].JSON)
-		}
-	}
 	t.Run("at cluster version 2", func(t *testing.T) {
 		if knownbug.Fails(t, 2000, "has two copies") {
 			return
 		}
-		story.RunAt(t, 2, func(s *story.Stage) { expectNoSecondCopy(forgetMove(s)) }, story.Pull)
+		story.RunAt(t, 2, func(s *story.Stage) {
+			f := forgetMove(s)
+			f.giveBack(s.Machine("virginia-2"))
+			f.expectNoSecondCopy()
+		}, story.Pull)
 	})
 	t.Run("when the giver's voters restart after a follower's disk is back", func(t *testing.T) {
 		if knownbug.Fails(t, 2000, "though 1 was acknowledged") {
@@ -117,6 +123,27 @@ func TestANewerDiskLeavesOneCopyWhereNoVoterHasWaitedForIt(t *testing.T) {
 			expectNeverStale(s, "osaka-2", f.key, 15*time.Second)
 		}, story.Pull)
 	})
+}
+
+// The follower has the parcel in its log, but has saved no mark of the giver.
+func TestAMoveThatOnlyTheTakersFollowerKeepsLeavesOneCopy(t *testing.T) {
+	if knownbug.Fails(t, 2001, "has two copies") {
+		return
+	}
+	story.Run(t, func(s *story.Stage) {
+		f := forgottenMove{doomedShelf: doom(s), taker: s.Shelf("virginia-2")}
+		kept := f.takersFollower()
+		s.MustPut("virginia-2", f.key, "1")
+		for _, m := range s.Machines() {
+			m.Kill()
+			if m != kept {
+				f.rollBack[m]()
+			}
+		}
+		restartAfter(s, time.Second, s.Machines()...)
+		s.Advance(10 * time.Second)
+		f.expectNoSecondCopy()
+	}, story.Pull)
 }
 
 func TestRestartedVotersWaitForAShelfOnOldDisksAndThenLoseNothing(t *testing.T) {

@@ -1,0 +1,20 @@
+# Bug 2001: a restore that spares only a follower of the taker leaves two copies of an object
+
+State: open
+
+Found by: a test of the fix of [bug 1801](bug-1801-a-newer-disk-brings-a-second-copy.md), first in the simulator. A build from before that fix has it too
+
+**How it shows.** Six real proxies run under `pull` with 3 replicas, at cluster version 3. Five disks are copied, a write moves an object, and all proxies are killed 30 ms later.
+The five start on their copies. The sixth follows the taker, and is no voter of the giver. In 2 runs of 2, some proxies then read the old value and others the new.
+Both copies took writes, two writes got the same version, and the status exited with 0. With the sixth restored too, there was one copy.
+
+Random restores of 3 to 7 proxies of eight, amid moves, ended with two copies in 8 of 180 simulated runs. The simulator's own checks were off, since they allow no lost entry.
+In four of those the status had said `old_disks` of some shelves, and they were recovered. Those runs were not traced, and some of the others may be [bug 2000](bug-2000-a-second-copy-where-no-voter-waits.md). In 60 runs with at most one restored disk, none did.
+
+**Cause.** By the code: the follower has the parcel in its log, but no mark of the giver, which only the taker's leader heard with it. So the giver has no witness left, and goes on as in [bug 1461](bug-1461-no-witness-is-left.md).
+The taker goes on from the follower's log. Neither shelf is seen on old disks, so nobody compares their lanes.
+
+**Why it is open.** No fix has been built. It is no bound, since the follower's log proves the give.
+It is left to try a take that carries its giver's mark, which each replica that logs it would then witness. That changes the log's format.
+
+**Test.** `TestAMoveThatOnlyTheTakersFollowerKeepsLeavesOneCopy` is expected to fail.
