@@ -2,9 +2,11 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
@@ -55,4 +57,31 @@ func TestARecoveryBehindAnUnapprovedPlanSaysSoAndFails(t *testing.T) {
 	})
 	expectRun(t, "", strings.Fields("recover 8"), 1, "until plan 9 of other shelves", "fletch recover 7 --approve 9")
 	expectRun(t, "", strings.Fields("recover 8 --approve 9"), 1, "not the current plan")
+}
+
+// Bug 2002.
+func TestARecoveryOutlastsANeighboursWait(t *testing.T) {
+	c := onlyReads(t, map[string]any{
+		"/v1/status": client.Status{
+			Complete: true, ClusterVersion: 3, Recovering: []uint32{7}, Shelves: []client.ShelfStatus{{ID: 6, Stranded: true}, {ID: 5, Stranded: true}},
+			Outages: []client.Outage{{Cause: "no_partner", Groups: []uint32{6}}, {Cause: "no_quorum", Groups: []uint32{5}}},
+		},
+		"/v1/shelves/7/recovery": &endsAtThirdLook{},
+	})
+	expectRun(t, "", strings.Fields("recover 7"), 0, "What could not be proved")
+	for id, advisesRecovery := range map[uint32]bool{6: false, 5: true} {
+		err := obstacleToRecovery(t.Context(), c, &client.Recovery{AwaitedShelves: []uint32{id}})
+		if err == nil || strings.Contains(fmt.Sprintf("%+v", err), "fletch recover") != advisesRecovery {
+			t.Errorf("of shelf %d, it says %+v", id, err)
+		}
+	}
+}
+
+type endsAtThirdLook struct{ looks atomic.Int32 }
+
+func (e *endsAtThirdLook) MarshalJSON() ([]byte, error) {
+	if e.looks.Add(1) < 3 {
+		return json.Marshal(client.Recovery{Successor: 9, AwaitedShelves: []uint32{6}})
+	}
+	return json.Marshal(client.Recovery{Successor: 9, Done: true})
 }

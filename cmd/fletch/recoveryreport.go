@@ -95,8 +95,10 @@ func (w recoveryWatch) await(ctx context.Context, id uint32) (client.Recovery, e
 				"start or join proxies until three regions have one; the recovery then goes on by itself")
 		}
 		if news := fmt.Sprintf("Waiting for shelves %v and proxies %v.", r.AwaitedShelves, r.AwaitedProxies); len(r.AwaitedShelves)+len(r.AwaitedProxies) > 0 {
-			if err := obstacleToRecovery(ctx, c, &r); err != nil {
-				return r, err
+			if time.Since(began) > patience { // a neighbour that has waited for this shelf takes a moment to go on
+				if err := obstacleToRecovery(ctx, c, &r); err != nil {
+					return r, err
+				}
 			}
 			if news != said {
 				said = news
@@ -143,10 +145,14 @@ func heldPlanError(r *client.Recovery) error {
 func obstacleToRecovery(ctx context.Context, c *client.Client, r *client.Recovery) error {
 	status, _ := c.Status(ctx)
 	for _, shelf := range status.Shelves {
-		if shelf.Stranded && slices.Contains(r.AwaitedShelves, shelf.ID) {
-			return hinted(fmt.Errorf("the recovery has begun, but cannot end while shelf %d is stranded too", shelf.ID),
-				fmt.Sprintf("bring that shelf's voters back, or run `fletch recover %d`", shelf.ID))
+		if !shelf.Stranded || !slices.Contains(r.AwaitedShelves, shelf.ID) {
+			continue
 		}
+		hint := fmt.Sprintf("bring that shelf's voters back, or run `fletch recover %d`", shelf.ID)
+		if slices.ContainsFunc(status.Outages, func(o client.Outage) bool { return o.Cause == "no_partner" && slices.Contains(o.Groups, shelf.ID) }) {
+			hint = "that shelf only waits for another: mend the one that `fletch status` names, and run this again"
+		}
+		return hinted(fmt.Errorf("the recovery has begun, but cannot end while shelf %d is stranded too", shelf.ID), hint)
 	}
 	return nil
 }
