@@ -221,6 +221,7 @@ These were written after the fact.
 | [a-manual-that-can-be-read](a-manual-that-can-be-read.md) | a new reader's stumbles, where the manual's words went, and what makes the first audit's checks now |
 | [a-second-reading-of-the-promises](a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
 | [warnings-and-contradictions](warnings-and-contradictions.md) | which warnings gave way to safe defaults, and how documents that disagreed were settled |
+| [the-long-checks](the-long-checks.md) | what the stages of `.ci/deep` and fresh seeds showed after the second round of fixes |
 | [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |

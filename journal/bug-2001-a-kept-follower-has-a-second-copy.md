@@ -11,6 +11,8 @@ Both copies took writes, two writes got the same version, and the status exited 
 Random restores of 3 to 7 proxies of eight, amid moves, ended with two copies in 8 of 180 simulated runs. The simulator's own checks were off, since they allow no lost entry.
 In four of those the status had said `old_disks` of some shelves, and they were recovered. Those runs were not traced, and some of the others may be [bug 2000](bug-2000-a-second-copy-where-no-voter-waits.md). In 60 runs with at most one restored disk, none did.
 
+A later real run may show the opposite, an object with no copy. Five proxies of six were restored amid moves, and all were then killed and started. The status said that all was well, but five keys of eight took no write in the two minutes that followed. That was seen once, and not traced.
+
 **Cause.** By the code: the follower has the parcel in its log, but no mark of the giver, which only the taker's leader heard with it. So the giver has no witness left, and goes on as in [bug 1461](bug-1461-no-witness-is-left.md).
 The taker goes on from the follower's log. Neither shelf is seen on old disks, so nobody compares their lanes.
 
