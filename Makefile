@@ -250,7 +250,7 @@ rotation:
 	FLETCH_ROTATION=1 go test -C test -count 1 ./e2e -run 'Rotation|StolenAndLostKey'
 
 # The commits of the releases, oldest first. Any commit's source and program are unpacked and built from the history, in a folder that searches skip.
-RELEASES ?= 1261a67a 4fe11fcb
+RELEASES ?= 1261a67a 4fe11fcb 86c36ac3
 OLD = bin/.old/$*
 .PHONY: old-clients keep next-release next-upgrade next-slips $(RELEASES:%=upgrade-%) $(RELEASES:%=old-clients-%)
 

@@ -46,6 +46,15 @@ func TestTheDraftChangesWithEveryChangeOfFormat(t *testing.T) {
 	}
 }
 
+func TestTheThirdReleaseStaysAsItWas(t *testing.T) {
+	if digest := digestOf(t, 3); digest != format.ThirdRelease || format.ThirdRelease != "914963569d68a05f" {
+		t.Errorf("the golden files of version 3 now have the digest %s, and its name is %s", digest, format.ThirdRelease)
+	}
+	if format.Released < 3 || format.DraftAt(format.At(3)) != format.ThirdRelease {
+		t.Error("this build and the third release would refuse each other's data folders")
+	}
+}
+
 func TestTheSecondReleaseStaysAsItWas(t *testing.T) {
 	if digest := digestOf(t, 2); digest != format.SecondRelease || format.SecondRelease != "c6d4cf0a3fdd8817" {
 		t.Errorf("the golden files of version 2 now have the digest %s, and its name is %s", digest, format.SecondRelease)

@@ -129,6 +129,11 @@ func TestTheSecondReleasesFoldersStillServe(t *testing.T) {
 	expectFoldersToServe(t, "4fe11fcb")
 }
 
+func TestTheThirdReleasesFoldersStillServe(t *testing.T) {
+	t.Parallel()
+	expectFoldersToServe(t, "86c36ac3")
+}
+
 func expectFoldersToServe(t *testing.T, commit string) {
 	h := newHeir(t, commit)
 	options := h.shape()
@@ -164,7 +169,7 @@ func expectFoldersToServe(t *testing.T, commit string) {
 
 func TestEarlierBuildsBackupsStillRestore(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"52a7f88", "1261a67a", "4fe11fcb"} {
+	for _, commit := range []string{"52a7f88", "1261a67a", "4fe11fcb", "86c36ac3"} {
 		h := newHeir(t, commit)
 		h.start(t, dev.Options{Regions: 3, Proxies: 2, NoDelays: true})
 		h.admin().types("restore "+filepath.Join(h.dir, "backup"), 0, "restored")
@@ -332,7 +337,7 @@ func (h *heir) ask(token, method, path, body string, headers ...string) (got ans
 
 // The control: what the tests above are to cover is really in the folders.
 func TestTheKeptFoldersHaveSnapshotFilesAndParcels(t *testing.T) {
-	for _, commit := range []string{"1261a67a", "4fe11fcb"} {
+	for _, commit := range []string{"1261a67a", "4fe11fcb", "86c36ac3"} {
 		t.Run(commit, func(t *testing.T) { expectSnapshotFilesAndParcels(t, commit) })
 	}
 }

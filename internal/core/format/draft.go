@@ -3,6 +3,7 @@ package format
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Draft names this build's formats of the version that has yet to be released, or is empty if there
@@ -18,17 +19,29 @@ func Draft() string {
 	return goldenDigest
 }
 
-// SecondRelease is the name under which version 2 was released. That program takes its version for a draft, so it
-// refuses any later peer, newcomer or data folder of version 2 that does not give this name.
-const SecondRelease = "c6d4cf0a3fdd8817"
+// These are the names under which versions 2 and 3 were released. Each of those programs takes its version for
+// a draft, so it refuses any later peer, newcomer or data folder that does not give its name.
+const (
+	SecondRelease = "c6d4cf0a3fdd8817"
+	ThirdRelease  = "914963569d68a05f"
+)
+
+// Names lists the names of formats that this build gives to its peers, the newest first.
+func Names() []string {
+	released := []string{ThirdRelease, SecondRelease}
+	if Draft() == "" {
+		return released
+	}
+	return append([]string{Draft()}, released...)
+}
 
 // ErrDraft says that two builds give one version different formats.
 var ErrDraft = errors.New("the builds have different drafts of a cluster version that is not released")
 
-// CheckPeer says why this build must not work with one that reads up to newest and has a draft, or returns nil.
+// CheckPeer says why this build must not work with one that reads up to newest and gives these names, or returns nil.
 // A release has no draft, and leaves this judgement to the other side.
-func CheckPeer(newest Version, draft string) error {
-	if Draft() != "" && newest > Released && draft != Draft() {
+func CheckPeer(newest Version, names ...string) error {
+	if Draft() != "" && newest > Released && !slices.Contains(names, Draft()) {
 		return fmt.Errorf("%w: run the same build on every proxy", ErrDraft)
 	}
 	return nil
@@ -40,6 +53,8 @@ func DraftAt(c Cluster) string {
 	switch {
 	case c.Required > Released:
 		return Draft()
+	case c.Required == 3:
+		return ThirdRelease
 	case c.Required == 2:
 		return SecondRelease
 	}

@@ -41,7 +41,7 @@ type joinRequest struct {
 	Name, Region, Addr, URL string
 	Draft                   string         `json:",omitempty" since:"2"` // always format.SecondRelease
 	Outlived                object.ProxyID `json:",omitempty" since:"2"`
-	NewestDraft             string         `json:",omitempty" since:"3"` // format.Draft
+	NewestDraft             string         `json:",omitempty" since:"3"` // always format.ThirdRelease
 }
 
 type joinResponse struct {
@@ -61,7 +61,7 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 		return nil, err
 	}
 	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{
-		Formats: format.ThisBuild(), Draft: format.SecondRelease, NewestDraft: format.Draft(),
+		Formats: format.ThisBuild(), Draft: format.SecondRelease, NewestDraft: format.ThirdRelease,
 		Token: token, Name: who.Name, Region: who.Region, Addr: who.Addr, URL: who.URL, Outlived: who.Outlived,
 	})
 	switch {

@@ -15,11 +15,11 @@ const draftProtocol = PeerProtocol + "+"
 
 // peerPortProtocols lists what a proxy offers and accepts, the best first.
 func peerPortProtocols() []string {
-	released := []string{draftProtocol + format.SecondRelease, PeerProtocol, JoinProtocol}
-	if format.Draft() == "" {
-		return released
+	var protocols []string
+	for _, name := range format.Names() {
+		protocols = append(protocols, draftProtocol+name)
 	}
-	return append([]string{draftProtocol + format.Draft()}, released...)
+	return append(protocols, PeerProtocol, JoinProtocol)
 }
 
 // SharedDraft is the format.Draft that both ends of a connection have, or is empty.
