@@ -57,7 +57,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: fletch}
       containers:
         - name: fletch
-          image: fletch:0.1.0
+          image: fletch:0.4.0
           args:
             - serve
             - --data=/var/lib/fletch/data

@@ -25,7 +25,7 @@ spec:
     seccompProfile: {type: RuntimeDefault}
   containers:
     - name: init
-      image: fletch:0.1.0
+      image: fletch:0.4.0
       args:
         - init
         - --no-tokens

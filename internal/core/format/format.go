@@ -28,7 +28,7 @@ const (
 	// Oldest is the lowest version that this build can keep to. It reads the data of all earlier ones.
 	Oldest Version = 1
 	// Newest is the highest that it can read. A new cluster starts there.
-	Newest Version = 3
+	Newest Version = 4
 	// Released is the highest that has been in a release. Formats up to it never change again.
 	Released Version = 3
 )

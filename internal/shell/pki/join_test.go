@@ -130,12 +130,12 @@ func TestBadCommandsAreRefused(t *testing.T) {
 		"not a join token":            func(p *joinRequest) { p.Token = admin },
 		"too old":                     func(p *joinRequest) { p.Formats.Newest-- },
 		"too new":                     func(p *joinRequest) { p.Formats.Oldest = format.Newest + 1 },
-		"different drafts":            func(p *joinRequest) { p.NewestDraft = "other" },
+		"different drafts":            func(p *joinRequest) { p.Names[0] = "other" },
 		"needs a name":                func(p *joinRequest) { p.Name = "" },
 		"peer address":                func(p *joinRequest) { p.Addr = "nowhere" },
 		"no join request":             func(p *joinRequest) { p.URL = strings.Repeat("x", maxJoinRequest) },
 	} {
-		p := joinRequest{format.ThisBuild(), good, newcomer.Name, newcomer.Region, newcomer.Addr, newcomer.URL, format.SecondRelease, 0, format.Draft()}
+		p := joinRequest{format.ThisBuild(), good, newcomer.Name, newcomer.Region, newcomer.Addr, newcomer.URL, format.SecondRelease, 0, format.ThirdRelease, format.Names()}
 		change(&p)
 		answer, _ := sendJoinRequest(t.Context(), d.addr, must(joinConfig(good, must(NewKey()))), p)
 		d.with(func() {
