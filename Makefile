@@ -28,6 +28,18 @@ build:
 dev: build
 	bin/fletch dev
 
+# What can be told in seconds: formatting, generated code, the documents, and whether each breakage of test/mutation still applies.
+.PHONY: check formatted hook
+check: formatted generated
+	go test -C test -count 1 -vet=off ./docs ./mutation
+
+formatted:
+	@files=$$(gofmt -l $(call sources,*.go)) && [ -z "$$files" ] || { echo "run gofmt -w" $$files; exit 1; }
+
+# Has Git format the Go files of each commit.
+hook:
+	git config core.hooksPath tools/hooks
+
 # make test must end within ten minutes on two cores, compiling included. So it leaves the heaviest tests, and go vet, to test-all.
 TEST_FLAGS := -timeout 30m
 test: TEST_FLAGS := -short -vet=off -timeout 10m
@@ -177,7 +189,7 @@ lint-scripts:
 	tools/scripts/node_modules/.bin/tsc -p tools/scripts
 	@flake8 --select F,E9,E71,E72,W6 --per-file-ignores 'test/operators/*:F403,F405' $(call sources,*.py)
 	mypy --strict --cache-dir /dev/null clients/python/fletch
-	shellcheck --severity warning --external-sources $(call sources,*.sh .ci/*)
+	shellcheck --severity warning --external-sources $(call sources,*.sh .ci/* tools/hooks/*)
 
 # The linter has its own module, to keep its dependencies out of the product's.
 bin/golangci-lint: tools/go.mod

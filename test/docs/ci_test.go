@@ -16,7 +16,7 @@ import (
 )
 
 // byHand are the targets that CI does not run, because they check nothing.
-var byHand = strings.Fields("bugs bundle clean compare coverage dev figures generate golden keep rules")
+var byHand = strings.Fields("bugs bundle clean compare coverage dev figures generate golden hook keep rules")
 
 // umbrellas are the targets that CI runs in parts, or from the recipe of another. TestCIRunsEveryTest shows that the parts are complete.
 var umbrellas = strings.Fields("next-release quiet race race-modules release sim slow test-. test-all test-test")
