@@ -70,3 +70,17 @@ The made-up next release stays, as `make next-release`: only it shows that this 
 | a builtin | the golden files list every name that a module can use, the library's methods included. A test calls each new one at the old version |
 
 Nothing notices a new argument of an old builtin, a new constant whose value is 0 or that is not counted by `iota`, or a frame that the upgrade never provokes.
+
+## The third release
+86c36ac3 went out with `Released = 2`, just as 4fe11fcb had with `Released = 1`. So it marks its folders `draft 914963569d68a05f`, and demands that name of peers and newcomers.
+
+| Option | Verdict |
+|---|---|
+| Set `Released = 3`, as the recipe says | Tried in a study. That build refused a folder of 86c36ac3: "the data is in another format" |
+| Accept a folder of version 3 with any name or none | It opens, but 86c36ac3 then refuses what the new build has written, so there is no way back. Folders of real drafts of 3 would be misread |
+| Keep the name as a constant, `ThirdRelease` | Chosen, as for the second release |
+
+The same slip twice had cost a member of the join request each time: `Draft`, then `NewestDraft`. Each release compares its own member with its own name, so both are now constants.
+Version 4 sends `Names`, a list of all the names that the build has, and looks for its own in it. A later build only adds to that list, whether or not 4 is frozen before it ships.
+
+`test/e2e/testdata/kept/86c36ac3` has the folders and a backup that the released program wrote.
