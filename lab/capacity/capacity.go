@@ -35,42 +35,47 @@ const (
 	longestP99Ms = 512  // of checkouts; a bound of load.Histogram
 )
 
-// sized is a workload without phases, in which each proxy has as many objects as in the whole fleet.
-func sized(w *workload.Workload, proxies int) (*workload.Workload, workload.Phase) {
+// Stretch is some seconds at one rate.
+type Stretch struct{ Seconds, Rate float64 }
+
+// Play is the traffic of a workload's last phase, without its faults: a ramp up to a first rate, and then a phase for each
+// stretch. Sales keep their share of the rate, and each proxy has as many objects as in the whole fleet.
+func Play(w *workload.Workload, proxies int, first float64, stretches ...Stretch) *workload.Workload {
 	out, usual := *w, w.Phases[len(w.Phases)-1]
-	out.Name, out.Events, out.Carts, out.Phases = "capacity", 50*proxies, 2900*proxies, nil
-	usual.RampTo, usual.Sales, usual.Faults = nil, nil, nil
-	return &out, usual
+	out.Name, out.Events, out.Carts = "capacity", 50*proxies, 2900*proxies
+	ramp := phase(usual, Stretch{4, first / 3})
+	ramp.RampTo = new(3 * ramp.Rate)
+	out.Phases = []workload.Phase{ramp}
+	for _, s := range stretches {
+		out.Phases = append(out.Phases, phase(usual, s))
+	}
+	return &out
 }
 
-func phase(usual workload.Phase, seconds, rate float64) workload.Phase {
-	usual.Seconds, usual.Rate = seconds, rate
+func phase(usual workload.Phase, s Stretch) workload.Phase {
+	total := usual.TotalRate()
+	usual.Seconds, usual.RampTo, usual.Faults = s.Seconds, nil, nil
+	usual.Rate = usual.Rate / total * s.Rate
+	usual.Sales = slices.Clone(usual.Sales)
+	for i := range usual.Sales {
+		usual.Sales[i].Rate = usual.Sales[i].Rate / total * s.Rate
+	}
 	return usual
 }
 
-func warmUp(usual workload.Phase, rate float64) workload.Phase {
-	ramp := phase(usual, 4, rate/3)
-	ramp.RampTo = &rate
-	return ramp
-}
-
-// Stairs is the traffic of a workload's last phase, in steps from a first rate. Its holds last
-// for one step, so that nearly as many expire in each as are made.
+// Stairs is that traffic in steps from a first rate. Its holds last for one step, so that nearly as many expire in each as are made.
 func Stairs(w *workload.Workload, proxies int, first float64) *workload.Workload {
-	out, usual := sized(w, proxies)
-	usual.HoldFor = stepSeconds
-	out.Phases = append(out.Phases, warmUp(usual, first), phase(usual, 2, first))
+	stretches := []Stretch{{2, first}}
 	for i := range steps {
-		out.Phases = append(out.Phases, phase(usual, stepSeconds, math.Round(first*math.Pow(growth, float64(i)))))
+		stretches = append(stretches, Stretch{stepSeconds, math.Round(first * math.Pow(growth, float64(i)))})
 	}
-	return out
+	return Play(w, proxies, first, stretches...).Adjust(workload.Adjustment{HoldFor: stepSeconds})
 }
 
 // Steady is that traffic at one rate, with its own holds. By its last phase they expire as fast as they are made.
 func Steady(w *workload.Workload, proxies int, rate float64) *workload.Workload {
-	out, usual := sized(w, proxies)
-	out.Phases = append(out.Phases, warmUp(usual, rate), phase(usual, cmp.Or(usual.HoldFor, shop.HoldTime.Seconds()), rate), phase(usual, 10, rate))
-	return out
+	holdFor := cmp.Or(w.Phases[len(w.Phases)-1].HoldFor, shop.HoldTime.Seconds())
+	return Play(w, proxies, rate, Stretch{holdFor, rate}, Stretch{10, rate})
 }
 
 // Step is how the proxies did at one rate.
@@ -145,7 +150,7 @@ func (s *Search) judge(r *runner.Reading) *Step {
 	}
 	served := max(float64(r.Answered), 1)
 	step := &Step{
-		Rate: s.Stairs.Phases[r.Phase].Rate, ServedPerS: report.Figure(served / stepSeconds), OpsPerCoreS: report.Figure(served / used.Seconds()),
+		Rate: s.Stairs.Phases[r.Phase].TotalRate(), ServedPerS: report.Figure(served / stepSeconds), OpsPerCoreS: report.Figure(served / used.Seconds()),
 		Busy: report.Figure(used.Seconds() / stepSeconds / float64(s.Cores)), Stolen: report.Figure(stolen),
 		Failed: report.Figure(float64(r.Failed) / (served + float64(r.Failed))), Late: report.Figure(float64(r.Late) / served),
 		CheckoutP99Ms: report.Figure(r.Checkouts.P99Ms()), CheckoutsPerS: report.Figure(r.Checkouts.Count()) / stepSeconds,
@@ -182,7 +187,7 @@ func (s *Search) Result() (*Result, error) {
 	defer s.mu.Unlock()
 	last := s.lastHeld()
 	if last < 0 {
-		return nil, fmt.Errorf("not even %.0f operations a second were served: lower --start, or find a quieter machine", s.Stairs.Phases[warmUps].Rate)
+		return nil, fmt.Errorf("not even %.0f operations a second were served: lower --start, or find a quieter machine", s.Stairs.Phases[warmUps].TotalRate())
 	}
 	r := &Result{Doubts: []string{}, Saturated: s.steps[last], Cores: s.Cores, Steps: s.steps}
 	next := s.steps[min(last+1, len(s.steps)-1)]

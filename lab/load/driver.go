@@ -69,7 +69,7 @@ type Config struct {
 	Direct bool
 	// Batches says that the system takes transactions that only read, and many at once.
 	Batches bool
-	// Rules are those of the contract if zero.
+	// Rules have the times of the contract if they have none.
 	Rules Rules
 	// Receipts is how long the system remembers a write's outcome; 0 means for ever.
 	Receipts time.Duration
@@ -80,6 +80,7 @@ type Rules struct {
 	Silence time.Duration // before another proxy is tried as well
 	Avoid   time.Duration // how long a failed proxy is left alone
 	Timeout time.Duration // before giving up
+	Callers Callers
 
 	loyal      bool // do not turn to another proxy
 	loyalSince time.Duration
@@ -122,8 +123,8 @@ type Driver struct {
 
 // New makes a driver.
 func New(config Config) *Driver {
-	if config.Rules == (Rules{}) {
-		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Timeout: report.Timeout}
+	if config.Rules.Timeout == 0 {
+		config.Rules = Rules{Silence: time.Second, Avoid: 2 * time.Second, Timeout: report.Timeout, Callers: config.Rules.Callers}
 	}
 	d := &Driver{config: config, origin: time.Now(), workerPool: newWorkerPool(), budget: newBudget(config.Attempts, config.Shoppers)}
 	d.stopAsking = func() {}
@@ -176,6 +177,7 @@ func (d *Driver) setupWidth() int {
 func (d *Driver) setupRules() Rules {
 	rules := d.config.Rules
 	rules.Timeout *= 2
+	rules.Callers = Shoppers
 	rules.longestPause = 250 * time.Millisecond
 	return rules
 }

@@ -61,6 +61,8 @@ type ending struct {
 	detail string
 	at     time.Duration
 	faulty bool // a procedure had an error
+	// admitted is how long the attempt took that was answered.
+	admitted time.Duration
 }
 
 // fly starts an operation, and lends its goroutine to the first attempt.
@@ -215,7 +217,7 @@ func (f *flight) hear(t *try, reply Reply, interrupted bool) {
 		f.interrupted.Add(1)
 	case f.over:
 	case reply.Status.Ran() && now <= f.due+f.rules.Timeout:
-		f.end(ending{status: reply.Status, detail: reply.Detail, at: now, faulty: reply.Error})
+		f.end(ending{status: reply.Status, detail: reply.Detail, at: now, faulty: reply.Error, admitted: now - t.leftAt()})
 	case reply.Status.Ran():
 		f.end(ending{status: object.TimedOut, detail: reply.Detail, at: now})
 	default:
@@ -234,6 +236,9 @@ func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 		f.stay = from == f.target
 	}
 	pause := min(reply.RetryAfter, cmp.Or(f.rules.longestPause, reply.RetryAfter))
+	if f.rules.Callers == Rude && pause > 0 {
+		pause = retryPause
+	}
 	if f.attempts >= quickTries {
 		pause = max(pause, retryPause)
 	}
@@ -291,7 +296,12 @@ func (f *flight) copyAt() time.Duration {
 	if len(f.open) == 0 {
 		return 0
 	}
-	return f.open[len(f.open)-1].silentSince() + f.rules.Silence
+	newest := f.open[len(f.open)-1]
+	since := newest.silentSince()
+	if f.rules.Callers == Loyal {
+		since = max(since, time.Duration(newest.to.heard.Load()))
+	}
+	return since + f.rules.Silence
 }
 
 func (f *flight) giveUp(now time.Duration) {

@@ -104,6 +104,7 @@ func (f *flight) sample(end ending, start time.Duration) report.Sample {
 		s.Wait = report.MicrosOf(end.at - f.due)
 		s.Rejected = end.status != object.Succeeded
 		s.Faulty = end.faulty
+		s.AdmittedMs = report.MillisOf(end.admitted)
 		s.Outlasted = s.Rejected && op.Outlasted(end.at-start)
 	}
 	return s

@@ -32,11 +32,12 @@ const LongAttempt = 1500 * time.Millisecond
 
 // tally sorts the samples of one phase.
 type tally struct {
-	start, end time.Duration
-	counts     Phase
-	late       series
-	over1s     int
-	classes    map[workload.Class]*classTally
+	start, end   time.Duration
+	counts       Phase
+	late         series
+	admitted     series // of checkouts
+	sent, over1s int
+	classes      map[workload.Class]*classTally
 }
 
 type classTally struct {
@@ -52,6 +53,7 @@ func newTally(start, end time.Duration) *tally {
 	t.counts.Over1sByRegion = map[string]int{}
 	t.counts.Timeline.Answered = make([]int, int(math.Ceil((end - start).Seconds())))
 	t.counts.Timeline.Offered = make([]int, len(t.counts.Timeline.Answered))
+	t.counts.Timeline.Over1s = make([]int, len(t.counts.Timeline.Answered))
 	return t
 }
 
@@ -72,6 +74,12 @@ func (t *tally) add(s *Sample) {
 		if !s.Rejected && s.Class.Activity != workload.Reading {
 			t.class(s.Class).writes++
 		}
+		if s.Class.Activity == workload.Buying {
+			t.admitted = append(t.admitted, float64(s.AdmittedMs))
+		}
+	}
+	if _, within := t.second(s.Due + time.Duration(s.Late)*time.Microsecond); within {
+		t.sent++
 	}
 	second, within := t.second(s.Due)
 	if !within {
@@ -80,6 +88,7 @@ func (t *tally) add(s *Sample) {
 	t.counts.Timeline.Offered[second]++
 	if s.Wait > MicrosOf(time.Second) {
 		t.over1s++
+		t.counts.Timeline.Over1s[second]++
 		t.counts.Over1sByRegion[workload.RegionName(int(s.Region))]++
 	}
 	t.late = append(t.late, s.Late.ms())
@@ -146,6 +155,9 @@ func (t *tally) phase() Phase {
 
 	offered := float64(len(t.late))
 	p.OfferedPerS = Figure(offered / p.Seconds)
+	p.SentPerS = Figure(float64(t.sent) / p.Seconds)
+	p.CheckoutsPerS = Figure(float64(len(t.admitted)) / p.Seconds)
+	p.AdmittedCheckoutP99Ms = t.admitted.quantile(0.99)
 	p.AnsweredShare = 1 - ratio(float64(p.Unanswered), offered)
 	p.Over1sShare = ratio(float64(t.over1s), offered)
 	for _, n := range p.Timeline.Answered {

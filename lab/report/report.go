@@ -148,6 +148,11 @@ type Fleet struct {
 type Phase struct {
 	Seconds     float64 `json:"seconds"`
 	OfferedPerS Figure  `json:"offered_per_s"`
+	// SentPerS counts the first attempts that left during the phase. It is lower if the generator fell behind.
+	SentPerS Figure `json:"sent_per_s,omitempty"`
+	// These two are of the checkouts that were answered during the phase. The second leaves out all attempts but the one that was.
+	CheckoutsPerS         Figure `json:"checkouts_per_s,omitempty"`
+	AdmittedCheckoutP99Ms Figure `json:"admitted_checkout_p99_ms,omitempty"`
 	// AnsweredPerS counts the answers that arrived during the phase, so a backlog
 	// that is cleared later does not add to it.
 	AnsweredPerS  Figure  `json:"answered_per_s"`
@@ -260,6 +265,7 @@ type Lateness struct {
 type Timeline struct {
 	Offered       []int               `json:"offered"`
 	Answered      []int               `json:"answered"`
+	Over1s        []int               `json:"over_1s,omitempty"`
 	CheckoutP99Ms []Figure            `json:"checkout_p99_ms"` // of all classes together
 	P99Ms         map[string][]Figure `json:"p99_ms"`          // by class
 }

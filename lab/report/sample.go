@@ -18,7 +18,9 @@ type Sample struct {
 	// The floors are 0 for a read.
 	FloorMs, RegionalFloorMs uint16
 	// AttemptMs is its longest attempt. One that is still open when another is answered counts until then.
-	AttemptMs  uint16
+	AttemptMs uint16
+	// AdmittedMs is the attempt that was answered, if one was.
+	AdmittedMs uint16
 	Class      workload.Class
 	Region     uint8
 	Attempts   uint8

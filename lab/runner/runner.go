@@ -56,7 +56,7 @@ type Config struct {
 	// PlayUnsettled, unless it is 0, is after how long the run goes on with a warning, though the cluster has not
 	// settled. Among hundreds of rented machines, one may be too sick for that ever to happen.
 	PlayUnsettled time.Duration
-	// Rules, if zero, are those that lab/README.md describes.
+	// Rules, if they have no times, are those that lab/README.md describes.
 	Rules   load.Rules
 	Profile Profile
 	Backup  Backup

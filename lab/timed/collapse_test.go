@@ -86,13 +86,14 @@ func TestARushOnOneBlockLeavesNoBacklog(t *testing.T) {
 }
 
 func TestTooManyBasketsOfDistantEventsLeaveTheThroughputAsItWas(t *testing.T) {
-	if isLong(t); knownbug.Fails(t, 1906, `answers fall from`) {
-		return
-	}
+	isLong(t)
 	const baskets = `"remote": 0.8, "cross_event": 0.5, "checkout_blocks": [2, 2], "mix": {"checkout": 1}`
 	const few, tooMany = `"seconds": 2, "rate": 100, ` + baskets, `"seconds": 3, "rate": 600, ` + baskets
-	phases := playPhases(t, Config{Slowdown: 25}, 20, 2, few, tooMany, tooMany)
-	if before, then := phases[0].AnsweredPerS, phases[2].AnsweredPerS; then < 0.9*before {
-		t.Errorf("answers fall from %.0f a second to %.0f", float64(before), float64(then))
+	const farTooMany = `"seconds": 3, "rate": 1200, ` + baskets
+	phases := playPhases(t, Config{Slowdown: 25}, 20, 2, few, tooMany, tooMany, farTooMany, farTooMany)
+	for _, i := range []int{2, 4} {
+		if before, then := phases[i-2].AnsweredPerS, phases[i].AnsweredPerS; then < 0.9*before {
+			t.Errorf("answers fall from %.0f a second to %.0f", float64(before), float64(then))
+		}
 	}
 }

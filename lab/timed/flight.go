@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/lab/load"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/workload"
 )
@@ -38,6 +39,7 @@ type flight struct {
 	wakeAt, notBefore   time.Duration
 	attempts, throttled int
 	longest             time.Duration // of the attempts
+	admitted            time.Duration // the one that was answered
 	unsure              bool          // some attempt may have taken effect
 	over                bool
 	trace               *trace // nil unless it is traced
@@ -146,6 +148,7 @@ func (f *flight) hear(a *attempt, outcome object.Outcome, retryAfter time.Durati
 	switch {
 	case f.over:
 	case status.Ran():
+		f.admitted = now - a.sent
 		f.end(status)
 	default:
 		f.fail(a.to, outcome, retryAfter)
@@ -160,6 +163,9 @@ func (f *flight) fail(at *member, outcome object.Outcome, pause time.Duration) {
 	if outcome.Status == object.Overloaded {
 		f.throttled++
 		f.stay = at == f.target
+	}
+	if f.cluster.config.Callers == load.Rude && pause > 0 {
+		pause = breather
 	}
 	if f.attempts >= quickTries {
 		pause = max(pause, breather)
@@ -184,9 +190,19 @@ func (f *flight) happen() {
 		f.setAlarm(f.notBefore)
 	case len(f.open) >= maxOpen || len(f.open) > 0 && f.loyal():
 		f.setAlarm(now + silence)
+	case now < f.loyalUntil():
+		f.setAlarm(f.loyalUntil())
 	default:
 		f.retry()
 	}
+}
+
+// loyalUntil is when a loyal caller's proxy will have shown no life for long enough, while an attempt is open there.
+func (f *flight) loyalUntil() time.Duration {
+	if f.cluster.config.Callers != load.Loyal || !slices.ContainsFunc(f.open, func(a *attempt) bool { return a.to == f.target }) {
+		return 0
+	}
+	return f.routes.of(f.target).heard + silence
 }
 
 // loyal reports whether it must keep to its own proxy, because that decides where objects start.

@@ -136,6 +136,7 @@ func (f *flight) sample(status object.Status) report.Sample {
 		sample.Wait = report.MicrosOf(now - f.due)
 		sample.Rejected = status != object.Succeeded
 		sample.Outlasted = sample.Rejected && op.Outlasted(now-start)
+		sample.AdmittedMs = report.MillisOf(f.admitted)
 		sample.Faulty = f.record.Outcome.Error
 	}
 	return sample

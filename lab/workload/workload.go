@@ -152,6 +152,15 @@ func (p *Phase) mixOf(s Sale) Mix {
 	return s.Mix
 }
 
+// TotalRate is the operations a second at a phase's start, with those of its sales.
+func (p *Phase) TotalRate() float64 {
+	total := p.Rate
+	for _, s := range p.Sales {
+		total += s.Rate
+	}
+	return total
+}
+
 func (p *Phase) finalRate() float64 {
 	if p.RampTo == nil {
 		return p.Rate

@@ -51,29 +51,32 @@ idle cores. See lab/README.md.`,
 			return f.run(command, append(args, "workloads/peak.json")[0])
 		},
 	}
+	f.addBed(command)
+	set := command.Flags()
+	set.BoolVar(&f.noCheck, "no-check", false, "stop after the search")
+	set.StringVar(&f.system, "system", baselines.Fletch, "or etcd, postgres or postgres-regional, whose servers then get the proxies' cores")
+	root.AddCommand(command)
+}
+
+// addBed adds the flags that describe the proxies, their cores and their callers.
+func (f *capacityFlags) addBed(command *cobra.Command) {
 	ofRun := new(cobra.Command)
 	f.add(ofRun, true)
 	set := command.Flags()
 	set.SortFlags = false
 	set.IntVar(&f.regions, "regions", 3, "number of regions, from the start of world.json")
 	set.IntVar(&f.proxies, "proxies", 2, "proxies in each region")
-	set.IntVar(&f.cores, "proxy-cores", 0, "cores for all proxies together (default 6 if there are 14, or else 3)")
-	set.Float64Var(&f.start, "start", 0, "the first rate (default 1500 for each of those cores)")
-	set.BoolVar(&f.noCheck, "no-check", false, "stop after the search")
-	set.StringVar(&f.system, "system", baselines.Fletch, "or etcd, postgres or postgres-regional, whose servers then get the proxies' cores")
-	for _, name := range []string{"seed", "hold-for", "report", "shop", "jwt", "direct", "placement", "replicas", "tls", "fletch", "dir"} {
+	set.IntVar(&f.cores, "proxy-cores", 0, "cores for all proxies together: several share one, or each has several (default 6 if there are 14, or else 3)")
+	set.Float64Var(&f.start, "start", 0, "the search's first rate (default 1500 for each of those cores)")
+	for _, name := range []string{"seed", "hold-for", "report", "shop", "jwt", "callers", "direct", "placement", "replicas", "tls", "profile", "profile-phase", "fletch", "dir", "keep"} {
 		set.AddFlag(ofRun.Flags().Lookup(name))
 	}
-	root.AddCommand(command)
 }
 
 func (f *capacityFlags) run(command *cobra.Command, path string) error {
 	w, err := readAdjusted(path, f.adjust)
 	if err != nil {
 		return err
-	}
-	if f.start < 0 {
-		return errors.New("--start must be above 0")
 	}
 	if err := findPrograms(command.Context(), f.system, &f.peer); err != nil {
 		return err
@@ -113,10 +116,13 @@ func (f *capacityFlags) pin() error {
 		f.cores = 6
 	}
 	f.cores = cmp.Or(f.cores, 3)
-	if size := f.regions * f.proxies; f.cores < 1 || size%f.cores != 0 || len(cores) < f.cores+2 {
-		return fmt.Errorf("--proxy-cores must divide the %d proxies evenly, and leave the generator 2 of the %d cores", size, len(cores))
+	size := f.regions * f.proxies
+	if min(size, f.cores) < 1 || max(size, f.cores)%min(size, f.cores) != 0 || len(cores) < f.cores+2 {
+		return fmt.Errorf("--proxy-cores must divide the %d proxies or be a multiple of them, and leave the generator 2 of the %d cores", size, len(cores))
 	}
-	f.agent.Cores = cores[:f.cores]
+	for ofOne := range slices.Chunk(cores[:f.cores], max(f.cores/size, 1)) {
+		f.agent.Cores = append(f.agent.Cores, strings.Join(ofOne, ","))
+	}
 	own := cores[f.cores:]
 	if output, err := exec.Command("taskset", "-a", "-p", "-c", strings.Join(own, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
 		return fmt.Errorf("taskset: %w: %s", err, output)
@@ -146,7 +152,10 @@ func (f *capacityFlags) play(ctx context.Context, command *cobra.Command, w *wor
 		config.Progress, config.PhaseEnded = nil, phaseEnded
 	}
 	// The stairs go far beyond what will be played, so their top rate must not decide this.
-	generators := min(max(runtime.GOMAXPROCS(0)/4, 1), (f.cores+1)/2)
+	generators := min(max(runtime.GOMAXPROCS(0)/4, 1), (f.cores+1)/2, f.regions*f.proxies)
+	if phaseEnded == nil {
+		generators = 0
+	}
 	err = f.here(command, config, generators, func(config runner.Config) (err error) {
 		r, err = runner.Run(ctx, config)
 		return err
@@ -157,6 +166,9 @@ func (f *capacityFlags) play(ctx context.Context, command *cobra.Command, w *wor
 var errSaturated = errors.New("the search is over")
 
 func (f *capacityFlags) search(command *cobra.Command, w *workload.Workload) (*capacity.Result, error) {
+	if f.start < 0 {
+		return nil, errors.New("--start must be above 0")
+	}
 	search := &capacity.Search{Stairs: capacity.Stairs(w, f.regions*f.proxies, cmp.Or(f.start, 1500*float64(f.cores))), Cores: f.cores}
 	ctx, stop := context.WithCancelCause(command.Context())
 	defer stop(nil)

@@ -20,6 +20,7 @@ import (
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/crowd"
 	"github.com/halden-market/fletch/lab/fleet"
+	"github.com/halden-market/fletch/lab/load"
 	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/runner"
 	"github.com/halden-market/fletch/lab/workload"
@@ -105,6 +106,8 @@ const mostIdle = 16_000
 
 const directUsage = "send operations straight to the holders that answers have named, as a service can"
 
+const callersUsage = "shoppers; rude ones, who ignore Retry-After; or loyal ones, who send no copy while their proxy shows life"
+
 // runFlags describe a run, on one machine or on many.
 type runFlags struct {
 	regions, proxies int
@@ -115,6 +118,7 @@ type runFlags struct {
 	hotFirst, direct bool
 	shoppers, idle   int
 	jwt              string
+	callers          load.Callers
 	shop             shopFlags
 	tls, noDelays    bool
 	waitLimit        time.Duration
@@ -146,6 +150,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.IntVar(&f.shoppers, "shoppers", 0, "have this many carts, each with a shopper who has her own JWT")
 	set.IntVar(&f.idle, "idle", 0, "keep so many more shoppers connected to each proxy, each with her own TLS connection and JWT")
 	set.StringVar(&f.jwt, "jwt", "", "the `algorithm` of shoppers' JWTs: ES256, RS256, EdDSA or none (default ES256; none with --shop plain, --direct or --hot-first)")
+	set.Var(&f.callers, "callers", callersUsage)
 	f.shop.add(set)
 	set.BoolVar(&f.tls, "tls", tls, "use TLS between shoppers and proxies too")
 	set.BoolVar(&f.noDelays, "no-delays", false, "add none of the world's delays, for a network that has its own")
@@ -193,7 +198,7 @@ func (f *runFlags) configOf(command *cobra.Command, layout *workload.Layout) (co
 	f.profile.Files = strings.TrimSuffix(cmp.Or(f.report, "profile"), ".json")
 	return runner.Config{
 		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays, Issuer: key, OtherProgram: f.agent.Binary != "",
-		WaitLimit: f.waitLimit, Profile: f.profile, Backup: backup, Feed: f.feed, Progress: command.ErrOrStderr(),
+		Rules: load.Rules{Callers: f.callers}, WaitLimit: f.waitLimit, Profile: f.profile, Backup: backup, Feed: f.feed, Progress: command.ErrOrStderr(),
 	}, nil
 }
 

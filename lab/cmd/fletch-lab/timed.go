@@ -40,6 +40,7 @@ func (f *timedFlags) add(set *pflag.FlagSet) {
 	// For what these switches gain and why they are off, see atlas.Pull, atlas.Settings and workload.Layout.
 	set.StringVar(&f.run.placement, "placement", "adaptive", "adaptive or pull")
 	f.run.shop.add(set)
+	set.Var(&f.config.Callers, "callers", callersUsage)
 	set.BoolVar(&f.run.direct, "direct", false, directUsage)
 	set.StringVar(&f.run.report, "report", "", "write the report to this JSON `file`")
 	set.IntVar(&f.config.Cores, "cores", 8, "cores of each machine, which has up to ten proxies of one region")
