@@ -235,8 +235,11 @@ func (c *cluster) awaitRepair(ctx context.Context) error {
 	})
 }
 
+// longestWait ends a step that is stuck, and says nothing about how fast Fletch should be.
+const longestWait = 90 * time.Second
+
 func eventually(ctx context.Context, try func() error) error {
-	for end := time.Now().Add(90 * time.Second); ; time.Sleep(300 * time.Millisecond) {
+	for end := time.Now().Add(longestWait); ; time.Sleep(300 * time.Millisecond) {
 		if err := try(); err == nil || ctx.Err() != nil || time.Now().After(end) {
 			return err
 		}

@@ -48,7 +48,7 @@ func (r *record) judge(o options) error {
 	if i := slices.IndexFunc(history, func(op *operation) bool { return op.values == nil }); i >= 0 {
 		problems = append(problems, fmt.Errorf("operations were left without an answer, such as %v", history[i]))
 	}
-	if wait := r.slowest().wait(); wait > o.limit {
+	if wait := r.slowest().wait(); o.limit > 0 && wait > o.limit {
 		problems = append(problems, fmt.Errorf("an operation waited %v", wait))
 	}
 	if o.growth > 0 {

@@ -82,9 +82,10 @@ func play(ctx context.Context, c *cluster) (*record, error) {
 	c.wan.weather.Store(&weather{mbit: o.mbit, loss: o.loss, buffer: o.buffer})
 	playing, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
-	finishing, cancel := context.WithTimeout(ctx, length+30*time.Second)
+	finishing, cancel := context.WithTimeout(ctx, length+longestWait)
 	defer cancel()
 
+	var operations sync.WaitGroup
 	var all errgroup.Group
 	all.Go(func() error { r.samples = watch(ctx, c, began); return nil })
 	all.Go(func() error { sleepUntil(ctx, began.Add(o.before)); return parseFault(o.fault).cause(playing, c) })
@@ -92,10 +93,15 @@ func play(ctx context.Context, c *cluster) (*record, error) {
 		op := draw(c)
 		op.start = time.Since(began)
 		r.played = append(r.played, op)
-		all.Go(func() error { op.do(finishing, began); return nil })
+		operations.Go(func() { op.do(finishing, began) })
 	}
 	r.status = c.completeStatus(ctx)
+	if o.limit == 0 {
+		r.status = awaitWarning(finishing, c, r.status)
+		operations.Wait()
+	}
 	c.wan.weather.Store(&weather{})
+	operations.Wait()
 	if err := cmp.Or(all.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -103,8 +109,16 @@ func play(ctx context.Context, c *cluster) (*record, error) {
 	return r, nil
 }
 
+// awaitWarning returns the first status that names the fault, or else the last.
+func awaitWarning(ctx context.Context, c *cluster, s client.Status) client.Status {
+	for !parseFault(c.options.fault).namedIn(s) && sleepUntil(ctx, time.Now().Add(300*time.Millisecond)) {
+		s = c.completeStatus(ctx)
+	}
+	return s
+}
+
 func readAll(ctx context.Context, c *cluster, began time.Time) (reads []*operation) {
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
 	var all errgroup.Group
 	all.SetLimit(200)

@@ -52,7 +52,7 @@ func parseFlags() (o options) {
 	flag.DurationVar(&o.during, "during", 40*time.Second, "load during the fault. The network is then mended, and clients finish")
 	flag.StringVar(&o.fault, "fault", "none", "none, loss:PERCENT, kill:A, drain:REGION, upload:A (eight puts of 200 kB at a time), cut:A:B, oneway:A:B, "+
 		"mtu:A:B (packets over 1,400 bytes vanish), flows:A:B (a quarter of TCP connections vanish). A and B: a proxy, a region or all")
-	flag.DurationVar(&o.limit, "limit", 2*time.Second, "fail if an operation waits longer")
+	flag.DurationVar(&o.limit, "limit", 2*time.Second, "fail if an operation waits longer. With 0 the network is mended only once all have been answered, however long they wait")
 	flag.Float64Var(&o.growth, "growth", 0, "fail if traffic between regions grows by more than this factor before the fault")
 	flag.DurationVar(&o.step, "step", 10*time.Second, "the time for each line of the table")
 	flag.Parse()

@@ -20,20 +20,34 @@ const (
 	lostRegion = "-objects 50000 -mbit 20 -fault kill:tokyo -during 110s "
 )
 
-// The limit here only tells an operation that is answered during the fault from one that waits for its end.
-func TestABadNetworkStopsNothing(t *testing.T) {
-	const briefly = "-before 2s -during 18s -limit 10s "
-	runCases(t, map[string]string{
-		"a cut between neighbours":          briefly + neighbours + "-fault cut:osaka-1:osaka-2",
-		"large packets between two regions": briefly + twoRegions + "-fault mtu:osaka:tokyo",
-		"a drain over narrow links":         briefly + "-regions osaka,tokyo,seoul,frankfurt -objects 2000 -value 3000 -mbit 10 -fault drain:tokyo",
-	})
+// brief returns three short cases, with a limit for the waits.
+func brief(limit string) map[string]string {
+	briefly := "-before 2s -during 18s -limit " + limit + " "
+	return map[string]string{
+		"a brief cut between neighbours":             briefly + neighbours + "-fault cut:osaka-1:osaka-2",
+		"large packets between two regions, briefly": briefly + twoRegions + "-fault mtu:osaka:tokyo",
+		"a drain over narrow links":                  briefly + "-regions osaka,tokyo,seoul,frankfurt -objects 2000 -value 3000 -mbit 10 -fault drain:tokyo",
+	}
 }
 
-func TestABadNetworkCostsTwoSecondsAtMost(t *testing.T) {
+// Every operation is answered while the fault lasts. No wait is judged.
+func TestABadNetworkStopsNothing(t *testing.T) {
+	runCases(t, brief("0"))
+}
+
+func TestABriefFaultCostsTenSecondsAtMost(t *testing.T) {
+	needsStress(t)
+	runCases(t, brief("10s"))
+}
+
+func needsStress(t *testing.T) {
 	if !*stress {
 		t.Skip("`make stress` runs this")
 	}
+}
+
+func TestABadNetworkCostsTwoSecondsAtMost(t *testing.T) {
+	needsStress(t)
 	runCases(t, map[string]string{
 		"a lost region":                      lostRegion,
 		"a lost region, with BBR":            lostRegion + "-tcp bbr",
