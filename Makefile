@@ -49,23 +49,31 @@ test test-all:
 $(MODULE_TESTS): test-%:
 	go test -C $* -parallel $(TEST_PARALLEL) $(TEST_FLAGS) ./...
 
-# CI runs test-all in parts, each on processors of its own: test-client, test-lab and these three.
-# The simulated packages start no process and wait for no real time, so they can make do with time that is left over.
-SIMULATED := /internal/core/|/internal/sim|/library|/test/story
-.PHONY: test-simulated test-e2e test-rest
+# CI runs `make test`, and then the parts below, which have all that it leaves out. They skip go vet, which the linter includes.
+.PHONY: test-simulated test-rest test-e2e
 
-# $(call packages,MODULE,FILTER) lists the packages of a module that pass a filter, such as grep.
-packages = $(patsubst github.com/halden-market/fletch/$(filter-out ./,$(1)/)%,./%,$(shell go list -C $(1) ./... | $(2)))
-test_some = $(foreach module,. test,go test -C $(module) -parallel $(TEST_PARALLEL) $(TEST_FLAGS) $(call packages,$(module),$(1)) || status=1; ) exit $${status:-0}
+# $(call folders,PATTERN) lists the folders that have a test file with such a line.
+folders = $(patsubst %/,%,$(sort $(dir $(shell git grep --untracked -l '$(1)' -- '*_test.go'))))
+# Only these have tests that -short leaves out or shortens. The audit has its own target, and race-client runs all of the client.
+SHORTENED = $(filter-out audit/% client client/% test/e2e,$(call folders,testing\.Short()))
+# These start no process and wait for no real time, so they can make do with time that is left over.
+SIMULATED := internal/core/% internal/sim internal/sim/% library/% lab/timed lab/experiments/% test/story
+
+# $(call in_module,MODULE,FOLDERS) names those of the folders that are in a module, as that module does.
+in_module = $(if $(filter .,$(1)),$(addprefix ./,$(filter-out lab/% test/%,$(2))),$(patsubst $(1)/%,./%,$(filter $(1)/%,$(2))))
+# $(call test_folders,FOLDERS) tests them, with their modules side by side.
+test_folders = printf '%s\n' $(foreach module,test . lab,$(if $(call in_module,$(module),$(1)),\
+	"go test -C $(module) -count 1 -vet=off -parallel $(TEST_PARALLEL) $(TEST_FLAGS) $(call in_module,$(module),$(1)) || exit 1")) | xargs -d '\n' -n 1 -P 0 sh -c
 
 test-simulated:
-	@$(call test_some,grep -E '$(SIMULATED)')
-
-test-e2e:
-	go test -C test/e2e -parallel $(TEST_PARALLEL) $(TEST_FLAGS) -v
+	@$(call test_folders,$(filter $(SIMULATED),$(SHORTENED)))
 
 test-rest:
-	@$(call test_some,grep -vE '$(SIMULATED)|/test/e2e$$')
+	@$(call test_folders,$(filter-out $(SIMULATED),$(SHORTENED)))
+
+# With the slow tests. A cluster mostly waits, and keeps less than one processor busy.
+test-e2e:
+	.ci/each $(TEST_PARALLEL) go test -C test/e2e -tags slow
 
 RACES := $(addprefix race-,$(MODULES))
 .PHONY: race-stories race-modules race-shell $(RACES)
@@ -73,49 +81,48 @@ RACES := $(addprefix race-,$(MODULES))
 race: race-modules race-stories
 race-modules: $(RACES)
 
+NOT_STORIES = $(patsubst github.com/halden-market/fletch/%,%,$(shell go list -C test ./... | grep -v '/story$$'))
+
 # The timeout only ends a hang. The simulator's package has taken 20 minutes on a busy machine.
 $(RACES): race-%:
-	go test -C $* -race -timeout 40m $(call packages,$*,grep -v '/test/story$$')
+	go test -C $* -race -vet=off -timeout 40m $(if $(filter test,$*),$(call in_module,test,$(NOT_STORIES)),./...)
 
 # The part of race-. that has goroutines, and is quick.
 race-shell:
-	go test -race -timeout 40m ./internal/shell/...
+	go test -race -vet=off -timeout 40m ./internal/shell/...
 
-# The race detector makes the stories many times slower. Fixed parts would be uneven, so each story has its own process and its own time.
+# The race detector makes the stories many times slower.
 race-stories:
-	go test -C test -race -c -o ../bin/race-stories ./story
-	@set -e; cd test/story; all=$$(../../bin/race-stories -test.list '^Test'); \
-	echo "$$all" | xargs -P $(PROCESSORS) -n 1 sh -c 'began=$$(date +%s); \
-		output=$$(../../bin/race-stories -test.paniconexit0 -test.timeout 20m -test.run "^$$0\$$" 2>&1) || { printf "%s\nFAIL\t%s\n" "$$output" "$$0"; exit 1; }; \
-		printf "ok  \t%s\t%ss\n" "$$0" $$(($$(date +%s) - began))'
+	.ci/each $(PROCESSORS) go test -C test/story -race
 
 # Tests that even `make test-all` leaves out have a build tag, and a target of the same name.
-# $(call tagged,TAG,FLAGS,FOLDERS,HALF) runs those in some folders, and no others. HALF, if given, is 1 or 2, and takes every second one.
-tagged = $(foreach folder,$(3),go test -C $(folder) -tags $(1) -count 1 -timeout 30m $(2) -run '^($(call tagged_tests,$(1),$(folder),$(4)))$$' || status=1; ) exit $${status:-0}
-tagged_tests = $(shell grep -l '^//go:build $(1)' $(2)/*_test.go | xargs sed -nE 's/^func (Test[A-Za-z0-9_]*).t .*/\1/p' | awk '$(if $(3),NR % 2 == $(3) % 2,1)' | paste -sd '|' -)
-tagged_folders = $(patsubst %/,%,$(sort $(dir $(shell git grep --untracked -l '^//go:build $(1)' -- '*_test.go'))))
-.PHONY: slow slow-1 slow-2 slow-rest quiet quiet-1 quiet-2 root
+# $(call tagged,TAG,JOBS,FOLDERS) runs those in some folders, and no others.
+tagged = $(foreach folder,$(3),.ci/each $(2) --only-tagged go test -C $(folder) -tags $(1) || status=1; ) exit $${status:-0}
+.PHONY: slow slow-rest quiet quiet-e2e quiet-rest root root-operators root-network
 
-# These take long, or much memory. CI runs the parts side by side.
-slow: slow-1 slow-2 slow-rest
-slow-1 slow-2: slow-%:
-	@$(call tagged,slow,-v -parallel 4,test/e2e,$*)
+# These take long, or much memory.
+slow: slow-rest
+	@$(call tagged,slow,$(TEST_PARALLEL),test/e2e)
 slow-rest:
-	@$(call tagged,slow,-v -parallel 4,$(filter-out test/e2e,$(call tagged_folders,slow)))
+	@$(call tagged,slow,2,$(filter-out test/e2e,$(call folders,^//go:build slow)))
 
 # These judge waits or the use of processors, so the machine should be nearly idle.
-quiet: quiet-1 quiet-2
-quiet-1 quiet-2: quiet-%:
-	@$(call tagged,quiet,-v -parallel 1,$(call tagged_folders,quiet),$*)
+quiet: quiet-e2e quiet-rest
+quiet-e2e:
+	@$(call tagged,quiet,$(QUIET_JOBS),test/e2e)
+quiet-rest:
+	@$(call tagged,quiet,1,$(filter-out test/e2e,$(call folders,^//go:build quiet)))
+QUIET_JOBS = $(shell echo $$(($(PROCESSORS) < 16 ? 1 : 2)))
 
 # These give each proxy a network namespace. They need root, iproute2 and nftables.
-root: build
-	@$(call tagged,root,-v -parallel 4,$(call tagged_folders,root))
+root: root-operators root-network
+root-operators root-network: root-%: build
+	go test -C test/$* -tags root -count 1 -vet=off -timeout 30m -v -parallel 4
 
 # Narrow, lossy and broken links at full size, in about 20 minutes. It needs root too.
 .PHONY: stress
 stress: build
-	go test -C test/network -tags root -count 1 -timeout 60m -v -parallel 3 -run CostsTwoSeconds -stress
+	go test -C test/network -tags root -count 1 -timeout 60m -v -parallel 3 -run AtMost -stress
 
 # The audit has its own module, so that it can share no code with what it checks.
 audit:
@@ -189,7 +196,7 @@ lint-scripts:
 	tools/scripts/node_modules/.bin/tsc -p tools/scripts
 	@flake8 --select F,E9,E71,E72,W6 --per-file-ignores 'test/operators/*:F403,F405' $(call sources,*.py)
 	mypy --strict --cache-dir /dev/null clients/python/fletch
-	shellcheck --severity warning --external-sources $(call sources,*.sh .ci/* tools/hooks/*)
+	shellcheck --severity warning --external-sources $(filter-out %.txt,$(call sources,*.sh .ci/* tools/hooks/*))
 
 # The linter has its own module, to keep its dependencies out of the product's.
 bin/golangci-lint: tools/go.mod
@@ -311,10 +318,28 @@ bugs:
 	@awk 'FNR == 1 { number = $$3 + 0; sub(/^[^:]*: /, ""); title = $$0 } \
 		/^State: / { printf "| [%d](%s) | %s | %s |\n", number, FILENAME, title, $$2 }' journal/bug-*.md | sort -t '[' -k 2n
 
-# What CI fetches and builds before its tests begin, so that none of them waits for the network, or for another that builds the same file.
-.PHONY: prerequisites
-prerequisites: bin/etcd bin/golangci-lint $(PROMTOOL) $(PROMETHEUS) $(RELEASES:%=bin/.old/%/fletch)
+# These targets build the programs once, and name them to their tests. See internal/testprogram.
+USE_PROGRAMS := test-rest test-e2e slow quiet-e2e race-client audit clients monitoring rotation next-upgrade $(RELEASES:%=upgrade-%)
+$(USE_PROGRAMS): build
+$(USE_PROGRAMS): export FLETCH_BINARY := $(CURDIR)/bin/fletch
+$(USE_PROGRAMS): export FLETCH_LAB_BINARY := $(CURDIR)/bin/fletch-lab
+
+# What CI installs, fetches and builds before its tests begin, so that none of them waits for the network, or for another that builds the same file.
+.PHONY: prerequisites packages modules compiled
+prerequisites:
+	@$(MAKE) --no-print-directory -j packages modules bin/etcd bin/golangci-lint $(RELEASES:%=bin/.old/%/fletch)
+
+packages:
+	.ci/install
+	@$(MAKE) --no-print-directory $(PROMTOOL) $(PROMETHEUS)
+
+modules:
 	@set -e; for module in $(dir $(call sources,*go.mod)); do (cd $$module && go list -test -deps ./... >/dev/null); done
+
+# Fills Go's cache while the whole machine is free for that. Otherwise each lane would compile the same packages, on few processors.
+compiled:
+	@printf '%s\n' '. -race ./internal/shell/...' 'client -race ./...' '. ./...' 'client ./...' 'lab ./...' 'test ./...' 'test -tags slow ./e2e' 'test/monitoring .' | \
+		xargs -L 1 -P 0 sh -c 'go list -C "$$0" -test -export "$$@" >/dev/null'
 
 clean:
 	rm -rf bin out

@@ -2,14 +2,16 @@
 # What .ci/run and .ci/deep share. Each defines `schedule`, from the functions below, and calls `main "$@"`.
 #
 # A stage is a target of the Makefile. Its output goes to bin/ci/STAGE.log as it comes, and is printed in one piece
-# when it ends. A failed stage stops no other, unless the schedule says so. The run ends with a table of all stages.
+# when it ends. A failed stage stops no other, unless the schedule says so. The run ends with a table of all stages,
+# which is kept in bin/ci/times.
 
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # The release's wheel is built by the Python that Debian's packages are for.
 export PYTHON=/usr/bin/python3
-export PATH=$PATH:/usr/sbin:/sbin
+# .ci/install puts a Node there if Debian's is too old.
+export PATH=$PWD/bin/node/node_modules/.bin:$PATH:/usr/sbin:/sbin
 
 logs=bin/ci
 # STAGE_LIMIT only ends a hang.
@@ -28,16 +30,15 @@ main() {
 		}
 	done
 
-	mkdir -p "$logs"
+	mkdir -p "$logs/times"
 	state=$(mktemp -d)
 	touch "$state/table"
 	trap 'rm -r "$state"' EXIT
 	trap interrupted INT TERM HUP
 
-	heading install
-	.ci/install
-	[[ ! -d bin/node ]] || PATH=$PWD/bin/node/node_modules/.bin:$PATH
-	record install passed 0 all
+	# The stage `prerequisites` installs the rest, while others compile.
+	hash make git gcc python3 2>/dev/null || .ci/install
+	times=$logs/times/$(date -u +%Y-%m-%dT%H%M%S)-$(basename "$0")-$(git rev-parse --short=8 HEAD).txt
 	read -ra processors < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')
 
 	if (($#)); then
@@ -106,17 +107,20 @@ run_stage() {
 	timeout --verbose --kill-after 30 "$STAGE_LIMIT" chrt "--$policy" 0 taskset -c "${on// /,}" \
 		make --no-print-directory --keep-going "${built[@]}" "$stage" >"$log" 2>&1 </dev/null &
 	echo $! >"$state/$stage.pid"
-	wait $! || verdict=FAILED
+	TIMEFORMAT='%0U + %0S'
+	{ time wait $!; } 2>"$state/$stage.time" || verdict=FAILED
 	rm "$state/$stage.pid"
 
-	record "$stage" "$verdict" "$began" "$cores"
+	record "$stage" "$verdict" "$began" "$cores" $(($(tail -n 1 "$state/$stage.time")))
 	alone print_stage "$stage $verdict after $((SECONDS - began)) s" "$log"
 }
 
-# record STAGE VERDICT BEGAN CORES
+row='%-22s %-7s %6s %8s %8s %8s %10s\n'
+
+# record STAGE VERDICT BEGAN CORES [PROCESSOR-SECONDS]
 record() {
 	touch "$state/$1.$2"
-	printf '%-16s %-7s %6s %8s %8s %8s\n' "$1" "$2" "$4" "$3" $((SECONDS - $3)) "$SECONDS" >>"$state/table"
+	printf "$row" "$1" "$2" "$4" "$3" $((SECONDS - $3)) "$SECONDS" "${5:-0}" >>"$state/table"
 }
 
 # alone keeps the output of a command in one piece.
@@ -131,16 +135,22 @@ print_stage() {
 
 print_table() {
 	heading "all stages, in seconds"
-	printf '%-16s %-7s %6s %8s %8s %8s\n' stage verdict cores began took ended
-	sort -s -n -k 4,4 "$state/table"
+	{
+		printf "$row" stage verdict cores began took ended processor
+		sort -s -n -k 4,4 "$state/table"
+	} | tee "$times"
 }
 
 # stop_if_failed waits for the lanes, and ends the run if a stage has failed.
 stop_if_failed() {
 	wait
-	local failed
+	local failed stage
 	failed=$(awk '$2 != "passed" { print $1 }' "$state/table" | paste -sd ' ')
 	[[ -n $failed ]] || return 0
+	for stage in $failed; do
+		heading "the end of $stage, once more"
+		tail -n 80 "$logs/$stage.log" || true
+	done
 	print_table
 	heading "FAILED: $failed"
 	exit 1

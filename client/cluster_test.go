@@ -21,16 +21,19 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// cluster returns the URLs and the token of a real cluster, which it builds from the
-// repository around this module and starts on first use.
+// cluster returns the URLs and the token of a real cluster, which it starts on first use.
+// The program is $FLETCH_BINARY, or else is built from the repository around this module.
 var cluster = sync.OnceValues(func() ([]string, string) {
 	dir, err := os.MkdirTemp("", "fletch-examples")
 	if err != nil {
 		panic(err)
 	}
-	binary := filepath.Join(dir, "fletch")
-	if output, err := exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/fletch").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("building fletch: %v\n%s", err, output))
+	binary := os.Getenv("FLETCH_BINARY")
+	if binary == "" {
+		binary = filepath.Join(dir, "fletch")
+		if output, err := exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/fletch").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("building fletch: %v\n%s", err, output))
+		}
 	}
 	dev := exec.Command(binary, "dev", "--regions", "3", "--proxies", "1", "--port", "0", "--dir", dir)
 	if err := dev.Start(); err != nil {

@@ -3,8 +3,6 @@ package browser
 import (
 	"context"
 	"flag"
-	"os/exec"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -14,15 +12,16 @@ import (
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/examples/shop/demo"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/testprogram"
 )
 
 // go test -C lab ./browser -run RealCluster -screenshot "$PWD/docs/console.png"
 var screenshot = flag.String("screenshot", "", "run a larger cluster for longer, and save a picture of its console here")
 
 func buildFletch(t *testing.T) string {
-	binary := filepath.Join(t.TempDir(), "fletch")
-	if out, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/fletch").CombinedOutput(); err != nil {
-		t.Fatalf("building: %v\n%s", err, out)
+	binary, err := testprogram.Fletch(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
 	}
 	return binary
 }

@@ -19,7 +19,7 @@ import (
 var byHand = strings.Fields("bugs bundle clean compare coverage dev figures generate golden hook keep rules")
 
 // umbrellas are the targets that CI runs in parts, or from the recipe of another. TestCIRunsEveryTest shows that the parts are complete.
-var umbrellas = strings.Fields("next-release quiet race race-modules release sim slow test-. test-all test-test")
+var umbrellas = strings.Fields("modules next-release packages quiet race race-modules release root sim slow test-. test-all test-client test-lab test-test upgrade")
 
 func stages(t *testing.T, script string) []string {
 	return strings.Fields(output(t, "bash", script, "--list"))
@@ -58,7 +58,7 @@ func TestCIRunsEveryTargetThatChecksSomething(t *testing.T) {
 	}
 }
 
-// Every test runs in the gate, without -short and whatever its build tags. The exception is a test that skips itself
+// Every test runs in the gate, whatever its build tags, and without -short if its package heeds that. The exception is a test that skips itself
 // with the words "`make TARGET` runs this". That target, or one of its parts, must choose it, and may be in .ci/deep.
 func TestCIRunsEveryTest(t *testing.T) {
 	rules, gate, runs := makeRules(t), stages(t, ".ci/run"), map[string][]goTest{}
@@ -84,6 +84,8 @@ type goTest struct {
 	tags     []string
 	names    *regexp.Regexp
 	short    bool
+	// onlyTagged leaves out the tests that need none of the tags.
+	onlyTagged bool
 }
 
 func parseGoTest(command string) goTest {
@@ -95,6 +97,7 @@ func parseGoTest(command string) goTest {
 		return ""
 	}
 	run := goTest{tags: strings.Split(value("-tags"), ","), names: regexp.MustCompile(value("-run")), short: slices.Contains(words, "-short")}
+	run.onlyTagged = words[0] == "--only-tagged"
 	if slices.Contains(words, "-race") {
 		run.tags = append(run.tags, "race")
 	}
@@ -113,6 +116,8 @@ type testFunction struct {
 	name, file string
 	// leftTo is the target that alone runs it, if it says so.
 	leftTo string
+	// heedsShort is set if any test of its package does less with -short.
+	heedsShort bool
 }
 
 func (f testFunction) isChosenBy(run goTest) bool {
@@ -121,13 +126,17 @@ func (f testFunction) isChosenBy(run goTest) bool {
 		top, wild := path.Dir(pattern), path.Base(pattern) == "..."
 		return pattern == folder || wild && moduleOf(top) == moduleOf(folder) && (top == "." || strings.HasPrefix(folder+"/", top+"/"))
 	}
-	if run.short || !slices.ContainsFunc(run.packages, has) || !run.names.MatchString(f.name) {
+	if run.short && f.heedsShort || !slices.ContainsFunc(run.packages, has) || !run.names.MatchString(f.name) {
 		return false
 	}
+	return f.isCompiledWith(run.tags) && (!run.onlyTagged || !f.isCompiledWith(nil))
+}
+
+func (f testFunction) isCompiledWith(tags []string) bool {
 	context := build.Default
-	context.GOOS, context.BuildTags = "linux", run.tags
+	context.GOOS, context.BuildTags = "linux", tags
 	context.OpenFile = func(name string) (io.ReadCloser, error) { return repository.Open(name) }
-	compiled, _ := context.MatchFile(folder, path.Base(f.file))
+	compiled, _ := context.MatchFile(path.Dir(f.file), path.Base(f.file))
 	return compiled
 }
 
@@ -139,13 +148,24 @@ func moduleOf(folder string) string {
 }
 
 var (
-	testName = regexp.MustCompile(`^(Test|Fuzz|Example)`)
-	skipsFor = regexp.MustCompile("Skip\\(\"`?make ([\\w-]+)`? runs this")
+	asksForShort = regexp.MustCompile(`testing\.Short\(\)`)
+	testName     = regexp.MustCompile(`^(Test|Fuzz|Example)`)
+	skipsFor     = regexp.MustCompile("Skip\\(\"`?make ([\\w-]+)`? runs this")
 )
 
 func allTests(t *testing.T) (tests []testFunction) {
 	leftTo, calls := map[string]string{}, map[string][]string{} // by folder and function
-	for name, text := range files(t, "_test.go") {
+	heedsShort := map[string]bool{}                             // by folder
+	for name, text := range files(t, ".go") {
+		if asksForShort.MatchString(text) {
+			heedsShort[path.Dir(name)] = true
+			if !strings.HasSuffix(name, "_test.go") {
+				t.Errorf("%s asks whether tests are short, so the Makefile cannot tell which packages that shortens", name)
+			}
+		}
+		if !strings.HasSuffix(name, "_test.go") {
+			continue
+		}
 		positions := token.NewFileSet()
 		file, err := parser.ParseFile(positions, name, text, parser.SkipObjectResolution)
 		if err != nil {
@@ -180,6 +200,7 @@ func allTests(t *testing.T) (tests []testFunction) {
 	}
 	for i, test := range tests {
 		tests[i].leftTo = find(path.Join(path.Dir(test.file), test.name))
+		tests[i].heedsShort = heedsShort[path.Dir(test.file)]
 	}
 	return tests
 }

@@ -21,7 +21,7 @@ func output(t *testing.T, program string, args ...string) string {
 
 // goTests lists the runs of go test that a target of the Makefile would start.
 func goTests(t *testing.T, target string) []string {
-	return finds(`(?m)\b(go test .*?)(?: \|\| |$)`, output(t, "make", "--dry-run", target))
+	return finds(`(?m)((?:--only-tagged )?\bgo test .*?)(?: \|\| |$)`, output(t, "make", "--dry-run", target))
 }
 
 func TestMakeTestIsShortAndTestAllLeavesNothingOut(t *testing.T) {

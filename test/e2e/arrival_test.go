@@ -13,14 +13,10 @@ import (
 
 func TestTheShoppersOfADeadProxyAllGetInAtAnother(t *testing.T) {
 	t.Parallel()
-	lab, file := filepath.Join(filepath.Dir(binary), "crowd-lab"), filepath.Join(t.TempDir(), "crowd.json")
-	for _, argv := range [][]string{
-		{"go", "build", "-C", "../../lab", "-o", lab, "./cmd/fletch-lab"},
-		{lab, "crowd", "--shoppers", "1000", "--failover", "--rate", "50", "--blocks", "4", "--report", file},
-	} {
-		if output, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", argv, err, output)
-		}
+	file := filepath.Join(t.TempDir(), "crowd.json")
+	lab := exec.CommandContext(t.Context(), labBinary(t), "crowd", "--shoppers", "1000", "--failover", "--rate", "50", "--blocks", "4", "--report", file)
+	if output, err := lab.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", lab, err, output)
 	}
 	var r crowd.Report
 	text, err := os.ReadFile(file)

@@ -55,10 +55,7 @@ func postgres(t *testing.T) string {
 
 func TestATableEqualsABackupAfterARoughDay(t *testing.T) {
 	t.Parallel()
-	lab := filepath.Join(t.TempDir(), "fletch-lab")
-	if output, err := exec.Command("go", "build", "-C", "../../lab", "-o", lab, "./cmd/fletch-lab").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	lab := labBinary(t)
 	args := strings.Fields("run ../../workloads/rough-day.json --regions 4 --proxies 3 --scale 0.004 --seconds 0.4 --shop plain --feed")
 	output, err := exec.CommandContext(t.Context(), lab, append(args, "--feed-to", postgres(t), "--fletch", binary, "--dir", t.TempDir())...).CombinedOutput()
 	if err != nil || !strings.Contains(string(output), "rows equal a backup") {

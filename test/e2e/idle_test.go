@@ -13,14 +13,10 @@ import (
 
 func TestTheLabWeighsIdleConnections(t *testing.T) {
 	t.Parallel()
-	lab, file := filepath.Join(filepath.Dir(binary), "idle-lab"), filepath.Join(t.TempDir(), "idle.json")
-	for _, argv := range [][]string{
-		{"go", "build", "-C", "../../lab", "-o", lab, "./cmd/fletch-lab"},
-		{lab, "idle", "--connections", "1000", "--rate", "20", "--for", "1s", "--report", file},
-	} {
-		if output, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", argv, err, output)
-		}
+	file := filepath.Join(t.TempDir(), "idle.json")
+	lab := exec.CommandContext(t.Context(), labBinary(t), "idle", "--connections", "1000", "--rate", "20", "--for", "1s", "--report", file)
+	if output, err := lab.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", lab, err, output)
 	}
 	var r idle.Report
 	text, err := os.ReadFile(file)

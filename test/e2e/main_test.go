@@ -9,24 +9,36 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/testprogram"
 )
 
 // longestWait bounds every wait. It is there to end a test that is stuck, and says
 // nothing about how fast Fletch should be.
 const longestWait = 90 * time.Second
 
+// binary is the fletch program.
 var binary string
+
+// labBinary returns the fletch-lab program, which is beside binary.
+func labBinary(t *testing.T) string {
+	t.Helper()
+	path, err := findLab()
+	check(t, err)
+	return path
+}
+
+var findLab = sync.OnceValues(func() (string, error) { return testprogram.Lab(filepath.Dir(binary)) })
 
 // floodVariable has the victim's addresses, in a process that is to send the flood of a test.
 const floodVariable = "FLETCH_FLOOD"
@@ -40,10 +52,9 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	binary = filepath.Join(dir, "fletch")
 	status := 1
-	if output, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/fletch").CombinedOutput(); err != nil {
-		fmt.Printf("building fletch: %v\n%s", err, output)
+	if binary, err = testprogram.Fletch(dir); err != nil {
+		fmt.Println(err)
 	} else {
 		status = m.Run()
 	}

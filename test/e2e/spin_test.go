@@ -14,7 +14,7 @@ func TestEndlessCallsAtEveryProxyLeaveTimeForOthers(t *testing.T) {
 	if knownbug.MayFail(t, 780, `the p99 of the neighbour's \w+ operations went from`) {
 		return
 	}
-	output, err := exec.CommandContext(t.Context(), "go", "run", "-C", "../../lab", "./cmd/fletch-lab",
+	output, err := exec.CommandContext(t.Context(), labBinary(t),
 		"attack", "spin-everywhere", "--for", "8s", "--fletch", binary, "--dir", t.TempDir()).CombinedOutput()
 	if err != nil {
 		t.Errorf("%v:\n%s", err, output)

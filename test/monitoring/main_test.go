@@ -6,14 +6,13 @@ package monitoring
 import (
 	"context"
 	"encoding/json"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/testprogram"
 )
 
 // longestWait ends a test that is stuck, and says nothing about how fast Fletch should be.
@@ -49,10 +48,8 @@ var (
 
 // startShop runs one proxy in each of four regions, with the world's delays and some more flags.
 func startShop(t *testing.T, args ...string) *dev.Cluster {
-	binary := filepath.Join(t.TempDir(), "fletch")
-	if output, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/fletch").CombinedOutput(); err != nil {
-		t.Fatalf("building: %v\n%s", err, output)
-	}
+	binary, err := testprogram.Fletch(t.TempDir())
+	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), longestWait)
 	defer cancel()
 	c, err := dev.Start(ctx, dev.Options{Binary: binary, Dir: t.TempDir(), Regions: 4, Proxies: 1, Args: args, Modules: map[string]string{shop.Module: shop.Source}})

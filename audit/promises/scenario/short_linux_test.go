@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -22,11 +23,15 @@ func TestShortAudit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts real proxies")
 	}
-	fletch := filepath.Join(t.TempDir(), "fletch")
-	if out, err := exec.Command("go", "build", "-C", "../../..", "-o", fletch, "./cmd/fletch").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	dir := t.TempDir()
+	fletch := os.Getenv("FLETCH_BINARY")
+	if fletch == "" {
+		fletch = filepath.Join(dir, "fletch")
+		if out, err := exec.Command("go", "build", "-C", "../../..", "-o", fletch, "./cmd/fletch").CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
 	}
-	go rig.Machine.Watch(filepath.Dir(fletch))
+	go rig.Machine.Watch(dir)
 	cut := fault{"cut", "BRIEF-1", func(c *cluster, p *rig.Proxy) {
 		defer c.Cut(p)()
 		c.run.sleep(6 * time.Second)
