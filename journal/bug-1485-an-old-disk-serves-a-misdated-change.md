@@ -19,6 +19,8 @@ Only an old disk that starts after an unseen date has come can still serve the v
 
 **What lost.** Going by versions alone would hide new values for good if an erasure names too high a version, or if versions repeat after a shelf has gone on from old disks.
 
-**Test.** `TestAnOldDiskBringsBackNoMisdatedChange`, `TestAnOldDiskBringsBackNoMisdatedChangeThatOnlyAReceiptShows`.
+**Replaced.** Erasures now go by versions alone: see [bug 1930](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md).
+
+**Test.** `TestAnOldDiskBringsBackNoErasedValueWhateverItsDate`.
 
 **Cost.** In those two cases, a new value is hidden if it bears one of the dates that the wrong clocks had shown, or while its own date is over a minute in the future.

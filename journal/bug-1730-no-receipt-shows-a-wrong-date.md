@@ -15,6 +15,8 @@ So it does if the client's clock was ahead too, and all stayed so for longer tha
 
 A change that feeds have dropped was [bug 1731](bug-1731-a-dropped-misdated-change-returns.md).
 
-**Test.** `TestAnOldDiskBringsBackNoMisdatedChangeThatOnlyAFeedShows`. Both cases pass on real processes.
+**Replaced.** Erasures now go by versions alone: see [bug 1930](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md).
+
+**Test.** `TestAnOldDiskBringsBackNoErasedValueWhateverItsDate`.
 
 **Cost.** While an erasure is under way, a feed's newest records are decoded once more.

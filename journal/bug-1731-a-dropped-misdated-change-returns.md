@@ -15,6 +15,8 @@ The old disk's own proxy has had the change, so at least that one has either the
 **What lost.** Going by versions alone would hide new values. The old disk's proxy could go by those for what it had before it learned of the erasure,
 but would have to hold back its records at every start, and tell the replayed ones from the new. Noting the dates as records are written would cost every write, where a drop of such a segment is rare.
 
-**Test.** `TestAnOldDiskBringsBackNoMisdatedChangeThatFeedsHaveDropped`, `TestAStoreKeepsTheFutureDatesThatItDropsUntilTheyHaveCome`. The case on real processes passes too.
+**Replaced.** Erasures now go by versions alone: see [bug 1930](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md).
+
+**Test.** `TestAnOldDiskBringsBackNoErasedValueWhateverItsDate`.
 
 **Cost.** A segment with such dates is read once more before it goes, and the folder is synced. A new value is hidden if it bears one of those dates, and an erasure has named a version beyond it.

@@ -36,7 +36,8 @@ A proxy writes an erasure into its file `erasures` before it says that it has do
 Those erasures are then done on its own files. The proxy that makes a page masks it, and the one that takes a gift masks that. So a keeper need not know whether its disk is old, which it could not before it has a current atlas.
 
 We first masked by key and version alone. But the API takes any `through_version`, and one that was too high would have hidden the key's later values for good. Nobody knows an absent key's last version, so it cannot be refused.
-So an entry covers only the cuts from before it was done, and the changes that are dated before then. That leaves one way back for a value: an old disk, and clocks that had dated its write beyond the erasure's end.
+So an entry covers only the cuts from before it was done, and the changes that are dated before then. That left a way back for a value: an old disk, and clocks that had dated its write beyond the erasure's end.
+The premise was wrong: a watch of an absent key tells its last version. So entries [go by versions again](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md).
 
 A cluster that has never erased anything pays nothing. In others, a start puts one question to every proxy, and that proxy's pages wait for the answers: 2 s if one is silent. Each page is decoded once more.
 A full ledger has 16,384 keys, about 2 MB with keys of usual length, and is written whole after each scrub for an erasure.

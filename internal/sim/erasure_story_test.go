@@ -98,6 +98,7 @@ func recoverAfterErasure(t *testing.T, ended bool) {
 	}
 	report := s.recoveryReport()
 	s.require(slices.Contains(report.Lost.Keys, erased), "the report does not list %s as lost: %+v", erased, report)
+	s.require(lastVersion(s.Cluster, s.bystander, erased) >= last, "the lost key's last version has gone back, so an erasure would spare its values")
 	for key, want := range map[object.Key]string{erased: "", other: "2"} {
 		got := s.Get(s.bystander, key).Outcome
 		s.require(got.Status == object.Succeeded && string(got.Got[0].JSON) == want, "%s is %s", key, brief(got))

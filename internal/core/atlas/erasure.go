@@ -19,7 +19,7 @@ type Erasure struct {
 	Key object.Key
 	// Through is the last version that is to go. The key may be used again.
 	Through object.Version
-	// Dates is set only outside the atlas, for one that has ended. Changes of other dates stay even if Through, which may be any number, is beyond them.
+	// Dates is set only outside the atlas, for one that an earlier release has ended. That took any number for Through, so changes of other dates stay.
 	Dates *object.Dates `msg:"-"`
 }
 

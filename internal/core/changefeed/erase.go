@@ -38,18 +38,14 @@ func (e eraser) add(erasure atlas.Erasure) {
 	e[string(erasure.Key)] = append(e[string(erasure.Key)], erasure)
 }
 
-func (e eraser) covers(c *Change, at object.Millis) bool {
-	for _, erasure := range e[string(c.Key)] {
-		if c.Version <= erasure.Through && (erasure.Dates == nil || erasure.Dates.Has(at)) {
-			return true
-		}
-	}
-	return false
+func (e eraser) covers(key []byte, version object.Version, at object.Millis) bool {
+	return slices.ContainsFunc(e[string(key)], func(erasure atlas.Erasure) bool {
+		return version <= erasure.Through && (erasure.Dates == nil || erasure.Dates.Has(at))
+	})
 }
 
 // apply returns a run with markers in the place of the values, and reports whether it had any.
-// Records that are dated after some time count as misdated, and so as older than any erasure.
-func (e eraser) apply(r run, latest object.Millis) (_ run, changed bool) {
+func (e eraser) apply(r run) (_ run, changed bool) {
 	if len(e) == 0 {
 		return r, false
 	}
@@ -57,7 +53,7 @@ func (e eraser) apply(r run, latest object.Millis) (_ run, changed bool) {
 	// Most runs have nothing to erase, and are not copied.
 	var records []byte
 	_ = Each(r.records, func(record *Record, encoded []byte) bool { // a store has encoded them
-		erased := e.eraseIn(record, latest)
+		erased := e.eraseIn(record)
 		if erased && !changed {
 			records = append(make([]byte, 0, len(r.records)), r.records[:untouched]...)
 			changed = true
@@ -78,14 +74,15 @@ func (e eraser) apply(r run, latest object.Millis) (_ run, changed bool) {
 	return r, changed
 }
 
-func (e eraser) eraseIn(r *Record, latest object.Millis) (changed bool) {
-	at := r.At
-	if at > latest {
-		at = Oldest
-	}
+func (e eraser) eraseIn(r *Record) (changed bool) {
 	for i := range r.Changes {
-		if c := &r.Changes[i]; e.covers(c, at) && len(c.Value)+len(c.Replaced) > 0 {
+		switch c := &r.Changes[i]; {
+		case len(c.Value)+len(c.Replaced) == 0:
+		case e.covers(c.Key, c.Version, r.At):
 			*c = Change{Key: c.Key, Version: c.Version, Previous: c.Previous, Erased: !c.Deleted(), PreviousErased: c.Previous != 0}
+			changed = true
+		case c.Previous != 0 && !c.PreviousErased && e.covers(c.Key, c.Previous, r.At):
+			*c = Change{Key: c.Key, Version: c.Version, Previous: c.Previous, Value: c.Value, Erased: c.Erased, PreviousErased: true}
 			changed = true
 		}
 	}
@@ -96,19 +93,6 @@ func (e eraser) eraseIn(r *Record, latest object.Millis) (changed bool) {
 func (s *Store) Erased() (id atlas.Version) {
 	s.locked(func() { id = s.erased })
 	return id
-}
-
-// eraseRun is eraser.apply, and adds to DatesAhead. That takes in changes that have lost their values before a restart.
-func (s *Store) eraseRun(e eraser, r run) (_ run, changed bool) {
-	if past := s.Past(); len(e) > 0 && r.newest > past {
-		_ = Each(r.records, func(record *Record, _ []byte) bool { // a store has encoded them
-			if at := record.At; at > past && slices.ContainsFunc(record.Changes, func(c Change) bool { return e.covers(&c, at) }) {
-				s.locked(func() { s.erasedDates = stillAhead(past, s.erasedDates, []object.Span{{First: at, Last: at}}) })
-			}
-			return true
-		})
-	}
-	return e.apply(r, Now)
 }
 
 // erase takes a step through the segments that were written before the atlas's erasures.
@@ -172,7 +156,7 @@ func (s *Store) erasedCopy(seg, was *segment, e eraser) (data []byte, blocks []b
 		}
 		encoded := reader.packed
 		whole += int64(len(encoded))
-		if r, changed := s.eraseRun(e, r); changed {
+		if r, changed := e.apply(r); changed {
 			encoded, b.header = encodeBlock(nil, &r)
 			found = true
 		}

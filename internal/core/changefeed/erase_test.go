@@ -53,3 +53,16 @@ func TestAMaskHidesOnlyTheErasedVersions(t *testing.T) {
 		t.Errorf("the values are %s, or the records have been changed in place", values)
 	}
 }
+
+func TestAnErasedValueIsNoLaterChangesPreviousOne(t *testing.T) {
+	for _, value := range []string{`"12 Rose Way"`, ""} {
+		next := Change{Key: []byte("k"), Version: 4, Previous: 3, Value: []byte(value), Replaced: []byte(`"12 Rose Lane"`)}
+		masked := NewMask([]atlas.Erasure{{Key: "k", Through: 3}}).Apply((&Record{Changes: []Change{next}}).appendTo(nil))
+		_ = Each(masked, func(r *Record, _ []byte) bool {
+			if c := r.Changes[0]; bytes.Contains(masked, []byte("Lane")) || !c.PreviousErased || c.Erased || string(c.Value) != value {
+				t.Errorf("the change is %+v", c)
+			}
+			return true
+		})
+	}
+}

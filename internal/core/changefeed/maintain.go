@@ -42,7 +42,7 @@ func (s *Store) Maintain(a *atlas.Atlas, now object.Millis, spare int64) error {
 	if all {
 		s.flushed = now
 		s.abandonUnwritable(a)
-		err = errors.Join(err, s.seal(a, now), s.trim(a, now, spare), s.saveHorizons(), s.saveDropped())
+		err = errors.Join(err, s.seal(a, now), s.trim(a, now, spare), s.saveHorizons())
 		s.thin(now)
 	}
 	return errors.Join(err, unwritten, s.erase(a, all && unwritten == nil))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -40,8 +41,6 @@ type Store struct {
 	past          object.Millis // see env.Env.Past
 	round         round
 	disk          diskState
-	// These are the parts of DatesAhead. They are never changed in place.
-	erasedDates, droppedDates []object.Span
 
 	writer struct {
 		sync.Mutex
@@ -54,7 +53,6 @@ type Store struct {
 
 	// These are Maintain's own.
 	flushed, thinned object.Millis
-	savedDates       []object.Span // the droppedDates that have files
 }
 
 // Ticket stands for a sync that has been asked for.
@@ -120,13 +118,8 @@ func (s *Store) load(name string, size int64) (err error) {
 		s.stream(id).horizon = h
 		return s.keepHorizon(s.stream(id), h)
 	}
-	if span, ok := spanNamed(name); ok {
-		s.savedDates = append(s.savedDates, span)
-		s.droppedDates = stillAhead(0, s.savedDates)
-		return nil
-	}
 	seg := segmentNamed(name, size)
-	if name == rewriteName {
+	if name == rewriteName || strings.HasSuffix(name, ".ahead") { // the latter are notes that only earlier releases need
 		return s.files.Remove(name)
 	} else if seg == nil {
 		return nil
@@ -269,7 +262,7 @@ func (s *Store) hasSynced(shelf object.ShelfID, t Ticket) bool {
 func (s *Store) Idle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.streams)+len(s.heads)+len(s.droppedDates) == 0 && s.synced == s.asked
+	return len(s.streams)+len(s.heads) == 0 && s.synced == s.asked
 }
 
 // locked calls a function with the lock.

@@ -92,8 +92,6 @@ func (s *Store) outstays(seg *segment, feed *atlas.Feed) bool {
 func (s *Store) drop(seg *segment, forGood bool) error {
 	s.writer.Lock()
 	defer s.writer.Unlock()
-	s.noteDropped(seg)
-	unsaved := s.saveDropped() // a full disk must get its room all the same
 	s.locked(func() {
 		st := s.streams[seg.stream]
 		st.segments = slices.DeleteFunc(st.segments, func(other *segment) bool { return other == seg })
@@ -106,7 +104,7 @@ func (s *Store) drop(seg *segment, forGood bool) error {
 			st.owed.add(seg.Span)
 		}
 	})
-	return cmp.Or(s.files.Remove(seg.name()), unsaved)
+	return s.files.Remove(seg.name())
 }
 
 // abandonUnwritable lets go of the records that the disk fails to take while most keepers can, so that the logs need not grow for ever.
@@ -161,11 +159,7 @@ func (s *Store) sweep(a *atlas.Atlas) (err error) {
 		}
 	})
 	for _, seg := range gone {
-		s.noteDropped(seg)
 		names = append(names, seg.name())
-	}
-	if len(gone) > 0 {
-		err = s.saveDropped()
 	}
 	for _, name := range names {
 		err = cmp.Or(s.files.Remove(name), err)

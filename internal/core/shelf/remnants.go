@@ -34,16 +34,14 @@ type Finds struct {
 	Keys map[object.Key]bool
 	// Seconds are the dates of the receipts that may tell of a value. A receipt does not say which keys its operation has read.
 	Seconds map[int64]bool
-	// Moved are those of RemnantsOfMoved. Late are those after the search's time, of all receipts, whatever they tell.
-	Moved, Late map[int64]bool
-
-	after int64
+	// Moved are those of RemnantsOfMoved.
+	Moved map[int64]bool
 }
 
 // Search looks through states for what some erasures are to be rid of. It reads only those
 // archived receipts that are dated after some time, and counts all the others, which are many and soon expire.
 func Search(states []*Remnants, erasures []atlas.Erasure, readAfter object.Millis) Finds {
-	f := Finds{Keys: map[object.Key]bool{}, Seconds: map[int64]bool{}, Moved: map[int64]bool{}, Late: map[int64]bool{}, after: second(readAfter)}
+	f := Finds{Keys: map[object.Key]bool{}, Seconds: map[int64]bool{}, Moved: map[int64]bool{}}
 	through := map[object.Key]object.Version{}
 	for _, e := range erasures {
 		through[e.Key] = e.Through
@@ -51,10 +49,8 @@ func Search(states []*Remnants, erasures []atlas.Erasure, readAfter object.Milli
 	for _, r := range states {
 		for _, at := range r.moved {
 			f.Moved[at] = true
-			f.date(at)
 		}
 		for at, g := range r.archived {
-			f.date(at)
 			if at <= second(readAfter) || g.tells() {
 				f.Seconds[at] = true
 			}
@@ -76,16 +72,9 @@ func (f Finds) add(o *object.Object, through map[object.Key]object.Version) {
 		f.Keys[o.Key] = true
 	}
 	for _, receipt := range o.Receipts {
-		f.date(second(receipt.ID.Time()))
 		if at := second(receipt.ID.Time()); !f.Seconds[at] && tells(receipt) {
 			f.Seconds[at] = true
 		}
-	}
-}
-
-func (f Finds) date(at int64) {
-	if at > f.after {
-		f.Late[at] = true
 	}
 }
 

@@ -1290,7 +1290,7 @@ components:
       properties:
         id: {type: integer, readOnly: true}
         key: {type: string}
-        through_version: {type: integer, description: "That of its delete, as a feed tells it. Later values stay. For an absent key, 0 stands for all that it has had."}
+        through_version: {type: integer, description: "That of its delete, as a feed tells it. Later values stay. One that the key has yet to reach, or 0, stands for all that it has had. It is refused while the key has such a value."}
     Feed:
       type: object
       additionalProperties: false

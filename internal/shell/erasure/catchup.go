@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
@@ -24,6 +26,7 @@ const (
 	catchUpEvery = 200 * time.Millisecond
 	// ledgerPatience allows for the largest ledger on a link of 1 Mbit/s.
 	ledgerPatience = time.Minute
+	holderPatience = 10 * time.Second
 )
 
 // ErrBehind refuses a page at a proxy that may have missed an erasure.
@@ -119,22 +122,13 @@ func (s *Service) Owed(a *atlas.Atlas) *atlas.Atlas {
 	owing := *a
 	owing.Erasures = nil
 	if s.hasCaughtUp() {
-		missed, future := s.missed(a), object.Span{First: s.latestDate() + 1, Last: changefeed.Now}
-		for _, e := range missed {
-			e.Dates.Later = append(slices.Clone(e.Dates.Later), future)
-		}
-		owing.Erasures = append(missed, a.Erasures...)
+		owing.Erasures = append(s.missed(a), a.Erasures...)
 	}
 	return &owing
 }
 
 // Mask takes the values that this proxy knows to be erased out of some records.
-func (s *Service) Mask(records []byte) []byte {
-	return s.ledger.Load().mask.AndAfter(s.latestDate()).Apply(records)
-}
-
-// latestDate is the last that right clocks can have given a change. A later one does not show that the change has followed an erasure.
-func (s *Service) latestDate() object.Millis { return max(s.Now(), s.Feeds.Past()) + wrongLead }
+func (s *Service) Mask(records []byte) []byte { return s.ledger.Load().mask.Apply(records) }
 
 // MaskPage takes all erased values out of a page that is about to leave.
 func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
@@ -146,7 +140,7 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 		}
 	}
 	l := s.ledger.Load()
-	mask, doubtful := l.mask.AndAfter(s.latestDate()), changefeed.Mask{}
+	mask, doubtful := l.mask, changefeed.Mask{}
 	begun := s.Proxy.Atlas().Erasures // the keepers may have yet to rewrite their files, and never rewrite a cut
 	if cut := page.Cursor.Snapshot; page.Snapshot {
 		if cut.Cut < l.Forgotten {
@@ -165,15 +159,33 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 	return nil
 }
 
-// finish records that this disk has had an atlas's erasures up to some ID, and those that it had missed.
-func (s *Service) finish(a *atlas.Atlas, through atlas.Version) error {
-	var entries []entry
+// entriesFor returns what the ledger lacks of an atlas's erasures up to some ID. It reports whether all their keys' holders have answered.
+//
+// An entry masks by versions alone, and for good. So it must name none that its key has yet to reach, as an erasure does
+// if a proxy of an earlier release has accepted it. All that a key has reached while its erasure is under way may be erased.
+func (s *Service) entriesFor(a *atlas.Atlas, through atlas.Version) (entries []entry, known bool) {
 	for _, e := range a.Erasures {
-		if e.ID <= through {
-			at := max(s.Now(), e.At)
-			entries = append(entries, entry{ID: e.ID, Key: e.Key, Through: e.Through, DoneAt: at, DoneIn: a.Version, Misdated: s.misdated.after(s.Now())})
+		if s.ledger.Load().last() < e.ID && e.ID <= through {
+			entries = append(entries, entry{ID: e.ID, Key: e.Key, Through: e.Through, DoneAt: anyDate, DoneIn: a.Version})
 		}
 	}
+	asking, failed := errgroup.WithContext(context.Background())
+	asking.SetLimit(asksAtOnce)
+	for i := 0; i < len(entries) && failed.Err() == nil; i++ {
+		asking.Go(func() error {
+			last, answered := s.Proxy.LastVersion(entries[i].Key, holderPatience)
+			if !answered {
+				return context.DeadlineExceeded
+			}
+			entries[i].Through = min(entries[i].Through, last)
+			return nil
+		})
+	}
+	return entries, asking.Wait() == nil
+}
+
+// finish records that this disk has had the erasures up to some ID, and those that it had missed.
+func (s *Service) finish(entries []entry, through atlas.Version) error {
 	next := s.ledger.Load().with(entries, 0)
 	next.Done = max(next.Done, through)
 	if err := next.write(s.Ledger); err != nil {

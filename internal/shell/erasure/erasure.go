@@ -51,7 +51,8 @@ type Proxy interface {
 	Atlas() *atlas.Atlas
 	Freshness() node.Freshness
 	Command(c atlas.Command, timeout time.Duration) node.CommandResult
-	// Remnants and Scrub are those of node.Node. They report whether the core has answered.
+	// LastVersion, Remnants and Scrub are those of node.Node. They report whether there has been an answer.
+	LastVersion(key object.Key, timeout time.Duration) (object.Version, bool)
 	Remnants() ([]node.Remnants, bool)
 	Scrub() (map[replica.GroupID]uint64, bool)
 }
@@ -83,7 +84,6 @@ type Service struct {
 	// scrubbed is when the last scrub began, and restUntil when the next may.
 	scrubbed, restUntil time.Time
 	receipts            *receiptWaits
-	misdated            misdated
 	// ledger is replaced only by catchUp until that has closed caughtUp, and from then on only by Run.
 	ledger   atomic.Pointer[ledger]
 	caughtUp chan struct{}
@@ -98,9 +98,6 @@ func New(config Config) *Service {
 	}
 	s.ledger.Store(l)
 	s.receipts.cleared = l.Cleared
-	if n := len(l.Entries); n > 0 {
-		s.misdated.add(l.Entries[n-1].Misdated)
-	}
 	return s
 }
 
@@ -128,13 +125,17 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		ready := s.agreedErasure(ctx, a)
 		s.tellOfFutureReceipts(ctx)
+		entries, known := s.entriesFor(a, ready)
+		if !known {
+			ready = 0
+		}
 		if since := time.Since(s.scrubbed); ready == 0 && since >= 0 && since < time.Duration(early*float64(Period(s.Within, a.Settings.Receipts))) {
 			s.endErasures(ctx, a)
 			continue
 		}
 		err := s.scrub(ctx)
 		if err == nil && ready != 0 {
-			err = s.finish(a, ready)
+			err = s.finish(entries, ready)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.Log.Error("cannot rid the disk of deleted values", "error", err)
@@ -203,8 +204,6 @@ func (s *Service) search(due []atlas.Erasure, now object.Millis) (finds shelf.Fi
 		finds = shelf.Search(states, due, now+object.MaxLead)
 		kept := object.Millis(s.Proxy.Atlas().Settings.Receipts.Milliseconds())
 		s.receipts.see(due, finds, now, kept)
-		s.misdated.see(finds.Late, kept)
-		s.misdated.add(s.Feeds.DatesAhead())
 	}
 	return finds, inTouch
 }

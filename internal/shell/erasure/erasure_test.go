@@ -30,6 +30,7 @@ type cluster struct {
 	atlas   *atlas.Atlas
 	now     object.Millis
 	through object.Version // of the next erasures
+	last    object.Version // of every key, or 0 while no holder answers
 	proxies []*proxy
 }
 
@@ -46,12 +47,16 @@ type proxy struct {
 func (p *proxy) Atlas() *atlas.Atlas       { return p.cluster.atlas }
 func (p *proxy) Freshness() node.Freshness { return node.CaughtUp }
 
+func (p *proxy) LastVersion(object.Key, time.Duration) (object.Version, bool) {
+	return p.cluster.last, p.cluster.last != 0
+}
+
 func (p *proxy) Remnants() ([]node.Remnants, bool) {
 	return []node.Remnants{{Remnants: p.state.Remnants(), InTouch: true}, {Remnants: shelf.RemnantsOfMoved(p.env.Moved), InTouch: true}}, true
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, now: 1e12, through: 6, atlas: &atlas.Atlas{Version: 1, Settings: atlas.Settings{Receipts: time.Duration(kept) * time.Millisecond}}}
+	c := &cluster{t: t, now: 1e12, through: 6, last: 6, atlas: &atlas.Atlas{Version: 1, Settings: atlas.Settings{Receipts: time.Duration(kept) * time.Millisecond}}}
 	for i := range 3 {
 		c.atlas.Proxies = append(c.atlas.Proxies, atlas.Proxy{ID: object.ProxyID(i + 1), State: atlas.Up})
 		c.proxies = append(c.proxies, &proxy{cluster: c, state: shelf.New(1), file: filepath.Join(t.TempDir(), "erasures")})
@@ -114,7 +119,8 @@ func (c *cluster) erase(key object.Key) atlas.Version {
 	c.now += kept
 	c.expectReady(id, id, id)
 	for _, p := range c.proxies {
-		if err := p.service.finish(c.atlas, id); err != nil {
+		entries, _ := p.service.entriesFor(c.atlas, id)
+		if err := p.service.finish(entries, id); err != nil {
 			c.t.Fatal(err)
 		}
 	}
@@ -168,9 +174,10 @@ func TestAnErasureThatHasEndedStillHidesItsValues(t *testing.T) {
 	}
 }
 
-// The API takes any version, so an erasure may name some that the key has yet to reach.
+// An earlier release takes any version, so an erasure may name some that the key has yet to reach.
 func TestAnErasureThatHasEndedHidesNoLaterValue(t *testing.T) {
 	c := newCluster(t)
+	c.last = 4
 	c.erase("k")
 	for name, page := range map[string]*changefeed.Page{
 		"a change":   {Cursor: &changefeed.Cursor{}},
@@ -256,9 +263,9 @@ func TestTheLedgerAndTheQuestionsKeepTheirForm(t *testing.T) {
 	c.erase("k")
 	file, _ := os.ReadFile(c.proxies[0].file)
 	asked := question{After: new(atlas.Version), Ahead: map[int64]atlas.Version{7: 2}}.encode()
-	const want = `{"ledger":{"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":1000000300000,"done_in":2}],"done":2},"crc32":3294655591}
+	const want = `{"ledger":{"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":9223372036854775807,"done_in":2}],"done":2},"crc32":1431418779}
 erasures:{"after":0,"ahead":{"7":2}}
-{"last":2,"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":1000000300000,"done_in":2}],"clear_of":0}`
+{"last":2,"forgotten":0,"erasures":[{"id":2,"key":"k","through":6,"done_at":9223372036854775807,"done_in":2}],"clear_of":0}`
 	if got := fmt.Sprintf("%s%s\n%s", file, asked, c.proxies[0].service.Reply(asked[len(QuestionPrefix):])); got != want {
 		t.Errorf("they are\n%s", got)
 	}
@@ -407,49 +414,6 @@ func TestAnErasureHidesItsObjectsInEarlierSnapshotsFromItsBeginning(t *testing.T
 		err := c.proxies[0].service.MaskPage(t.Context(), page)
 		if got := bytes.Contains(page.Records[0], []byte(secret)); got != want || err != nil {
 			t.Errorf("during erasure %d, whether cut %d has the value is %v, with %v", id, cut, got, err)
-		}
-	}
-}
-
-func TestAnOldDiskBringsBackNoMisdatedChange(t *testing.T) {
-	c := newCluster(t)
-	date := c.now + day
-	record, _ := (&changefeed.Record{At: date, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
-	c.erase("k")
-	if bytes.Contains(c.proxies[0].service.Mask(record), []byte(secret)) {
-		t.Error("a change that is dated a day too late still has the value")
-	}
-	if err := os.Remove(c.proxies[0].file); err != nil {
-		t.Fatal(err)
-	}
-	old := c.start(0)
-	old.catchUp(t.Context())
-	page := &changefeed.Page{Records: [][]byte{record}, Cursor: &changefeed.Cursor{}}
-	if err := old.MaskPage(t.Context(), page); err != nil || bytes.Contains(page.Records[0], []byte(secret)) {
-		t.Errorf("a page has the value, or ends with %v", err)
-	}
-	if owed := old.Owed(c.atlas).Erasures; len(owed) != 1 || !owed[0].Dates.Has(date) || owed[0].Dates.Has(c.now+1) {
-		t.Errorf("the old disk is to do %+v", owed)
-	}
-}
-
-func TestAnOldDiskBringsBackNoMisdatedChangeThatOnlyAReceiptShows(t *testing.T) {
-	c := newCluster(t)
-	date := c.now + day
-	silent, _ := new(object.Outcome).MarshalMsg(nil)
-	stub := &object.Object{Key: "k", Receipts: []object.Receipt{{ID: object.NewOpID(date, 1, 2), Outcome: silent}}}
-	c.proxies[1].state.Apply(&shelf.Change{Take: &shelf.Parcel{Giver: 2, Taker: 1, Number: 1, Objects: []*object.Object{stub}}})
-	id := c.begin("k")
-	c.now += kept
-	if !c.anyScrubs() || c.proxies[0].service.finish(c.atlas, id) != nil {
-		t.Fatal("the erasure does not end")
-	}
-	ended := c.now
-	c.now = date + 2*kept // no date is in the future any more
-	for at, want := range map[object.Millis]bool{date: false, ended + 1: true, date + 2*kept: true} {
-		record, _ := (&changefeed.Record{At: at, Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
-		if got := bytes.Contains(c.start(0).Mask(record), []byte(secret)); got != want {
-			t.Errorf("whether a change of %d ms after the erasure has its value is %v", at-ended, got)
 		}
 	}
 }

@@ -39,12 +39,16 @@ type entry struct {
 	ID      atlas.Version  `json:"id"`
 	Key     object.Key     `json:"key"`
 	Through object.Version `json:"through"`
-	// DoneAt and DoneIn are the time and the atlas at which some proxy had done it. It does not concern later changes and cuts.
+	// DoneAt is anyDate, unless an earlier release has made the entry. That one's Through may be any number, so it covers
+	// only the changes that are dated up to DoneAt, or within Misdated.
 	DoneAt object.Millis `json:"done_at"`
-	DoneIn atlas.Version `json:"done_in"`
-	// Misdated are the later dates that earlier changes may bear.
+	// DoneIn is the atlas at which some proxy had done it. It does not concern later cuts.
+	DoneIn   atlas.Version `json:"done_in"`
 	Misdated []object.Span `json:"misdated,omitempty"`
 }
+
+// anyDate has earlier releases go by versions alone too, and they pass it on unchanged.
+const anyDate object.Millis = math.MaxInt64
 
 func (l *ledger) last() atlas.Version {
 	if len(l.Entries) == 0 {
@@ -61,7 +65,10 @@ func after(entries []entry, id atlas.Version) []entry {
 func erasuresOf(entries []entry) []atlas.Erasure {
 	erasures := make([]atlas.Erasure, len(entries))
 	for i, e := range entries {
-		erasures[i] = atlas.Erasure{ID: e.ID, Key: e.Key, Through: e.Through, Dates: &object.Dates{Through: e.DoneAt, Later: e.Misdated}}
+		erasures[i] = atlas.Erasure{ID: e.ID, Key: e.Key, Through: e.Through}
+		if e.DoneAt != anyDate {
+			erasures[i].Dates = &object.Dates{Through: e.DoneAt, Later: e.Misdated}
+		}
 	}
 	return erasures
 }

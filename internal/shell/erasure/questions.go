@@ -35,8 +35,6 @@ type reply struct {
 	Entries   []entry       `json:"erasures,omitempty"`
 	// ClearOf is nil from a release that does not tell.
 	ClearOf *atlas.Version `json:"clear_of"`
-	// Misdated is complete for the erasures that it is clear of.
-	Misdated []object.Span `json:"misdated,omitempty"`
 }
 
 func (q question) encode() []byte {
@@ -58,7 +56,6 @@ func (s *Service) Reply(text []byte) []byte {
 	s.receipts.hear(q.Ahead)
 	l := s.ledger.Load()
 	r := reply{Last: l.last(), Forgotten: l.Forgotten, ClearOf: new(atlas.Version(s.clearOf.Load()))}
-	r.Misdated = s.misdated.after(s.Now())
 	if q.After != nil {
 		r.Entries = after(l.Entries, *q.After)
 	}
@@ -73,7 +70,6 @@ func (s *Service) poll(ctx context.Context, q question) (replies map[object.Prox
 	for id, text := range answers {
 		if r, valid := decodeReply(text); valid {
 			replies[id] = r
-			s.misdated.add(r.Misdated)
 		}
 	}
 	return replies, asked

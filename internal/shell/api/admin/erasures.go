@@ -19,18 +19,16 @@ func (s *Handlers) Erase(x *Request) *problem.Problem {
 	if err != nil || spec.ID != 0 {
 		return problem.Invalid.Because("an erasure has a valid key, and through_version")
 	}
-	if spec.ThroughVersion == 0 {
-		last, p := s.lastOfAbsent(x, key)
-		if p != nil {
-			return p
-		}
-		spec.ThroughVersion = uint64(last)
+	through, p := s.erasable(x, key, object.Version(spec.ThroughVersion))
+	if p != nil {
+		return p
 	}
+	spec.ThroughVersion = uint64(through)
 	subject := spec.Key
 	if s.hasSecret(subject) { // a key may have any shape, and must still be erased
 		subject = "a key with a token's secret"
 	}
-	result, p := s.command(x, atlas.Command{Erase: &atlas.Erasure{Key: key, Through: object.Version(spec.ThroughVersion)}}, "erase", subject)
+	result, p := s.command(x, atlas.Command{Erase: &atlas.Erasure{Key: key, Through: through}}, "erase", subject)
 	if p != nil {
 		return p
 	}
@@ -42,15 +40,16 @@ func (s *Handlers) Erase(x *Request) *problem.Problem {
 	return x.AnswerWith(spec)
 }
 
-// lastOfAbsent returns a version that covers all the values which a deleted key has had, and none that it still has.
-// The command of 4fe11fcb knows none once feeds have dropped the delete.
-func (s *Handlers) lastOfAbsent(x *Request, key object.Key) (object.Version, *problem.Problem) {
+// erasable lowers a version to the last that a key has reached, so that no later write is erased. 0 stands for that one.
+// It refuses if the key still has such a value, since that erasure would never end, and would hold up all others.
+func (s *Handlers) erasable(x *Request, key object.Key, through object.Version) (object.Version, *problem.Problem) {
 	last, known := s.backend.LastVersion(key, x.Timeout/2)
+	through = min(cmp.Or(through, last), last)
 	switch now := s.backend.Read(key, node.Reader{}, x.Timeout/2).Outcome; {
 	case !known || now.Status != object.Succeeded:
 		return 0, problem.Unavailable.Because("the key's holder could not be reached in time")
-	case len(now.Got[0].JSON) > 0 && now.Got[0].Version <= last:
-		return 0, problem.Invalid.Because("the key has a value: delete it first, or name a through_version")
+	case len(now.Got[0].JSON) > 0 && now.Got[0].Version <= through:
+		return 0, problem.Invalid.Because("the key has a value of version %d: delete it first, or name a lower through_version", now.Got[0].Version)
 	}
-	return last, nil
+	return through, nil
 }
