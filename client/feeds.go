@@ -55,6 +55,13 @@ type FeedRead struct {
 	// FromLeaders lets only each shelf's holder say that there is no more, so that CaughtUp covers all that
 	// was acknowledged before the request. A nearer replica may be a moment behind.
 	FromLeaders bool `json:"from_leaders,omitempty"`
+	// ByFeedTime says that a time in From is by the cluster's clock, as FeedTime and FeedChange.At are.
+	// Otherwise the start is earlier by as much as this machine's clock is ahead of that one.
+	ByFeedTime bool `json:"-"`
+}
+
+func (r *FeedRead) startsAtATime() bool {
+	return !r.ByFeedTime && !slices.Contains([]string{"", FromSnapshot, FromOldest, FromNow}, r.From)
 }
 
 // FeedPage is some changes of a feed. Those of one operation are together, in one page.
@@ -97,7 +104,7 @@ type FeedChange struct {
 
 // FeedGap stands for changes that a consumer will not get.
 type FeedGap struct {
-	// Shelf is 0 if the consumer has started at a time from before the feed.
+	// Shelf is 0 if the consumer has started at a time from before the feed, or from before the clocks were set right.
 	Shelf uint32 `json:"shelf"`
 	// Reason is "dropped", "recovered" or "rewound".
 	Reason string `json:"reason"`
@@ -136,6 +143,13 @@ func (c *Client) Feeds(ctx context.Context) ([]Feed, error) {
 	return answer.Feeds, err
 }
 
+// FeedTime returns the date that a change gets now. This machine's clock may differ from it.
+func (c *Client) FeedTime(ctx context.Context) (time.Time, error) {
+	var answer struct{ Now time.Time }
+	err := c.get(ctx, "/v1/feed-time", &answer)
+	return answer.Now, err
+}
+
 // RemoveFeed removes a feed, and all that it has kept.
 func (c *Client) RemoveFeed(ctx context.Context, name string) error {
 	return c.do(ctx, &request{method: http.MethodDelete, path: feedPath(name), serial: true}, &Change{})
@@ -159,7 +173,7 @@ func (c *Client) fetchPage(ctx context.Context, name string, read FeedRead) (cur
 	}
 	var text []byte
 	asked := time.Now()
-	err = c.haulAnswer(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true}, (*verbatim)(&text))
+	err = c.haulAnswer(ctx, &request{method: http.MethodPost, path: feedPath(name) + "/read", body: body, serial: true, readOnly: true, tellsClock: read.startsAtATime()}, (*verbatim)(&text))
 	whole = sync.OnceValues(func() (page FeedPage, _ error) {
 		if err != nil {
 			return page, err

@@ -1,28 +1,36 @@
-# Bug 1486: slow clocks can date a change too early
+# Bug 1486: slow clocks dated a change too early
 
-State: open
+State: fixed
 
-Found by: a review of the fix of [bug 1406](bug-1406-slow-clocks-after-a-stop.md). The simulator shows it
+Found by: a review of the fix of [bug 1406](bug-1406-slow-clocks-after-a-stop.md). The simulator showed it
 
-**How it shows.** Most clocks are slow. A start from a time, and so `revert --since`, misses a change that was made after that time, with no gap.
+**How it showed.** Most clocks were slow. A start from a time, and so `revert --since`, missed a change that was made after that time, with no gap.
+`revert --since 2h` also counted by the operator's clock, so a fast laptop missed changes though the cluster's clocks were right.
 
-**Cause.** The date is the latest time that has surely come. That lacks the time for which the machines were off, and stood still across the versions of the atlas that are made under slow clocks.
-A keeper that lacks records, and has no horizon for them, dates one in the same way.
+**Cause.** Under slow clocks the date is the latest time that has surely come, and that lacks the time for which the machines were off.
+We had played an outage of 120 s with clocks 30 s slow beside one of 90 s with right clocks, found that nothing within the cluster told them apart, and called it a bound. That overlooked the asker's clock.
 
-**What is fixed.** The second cause needed no power cut: clocks step back, a deploy follows some minutes later, and the dates go back to the step.
-A proxy now counts on when a version leaves that time as it was (`Env.Adopt`), and so does its file `uptime`. That holds until the slow clocks reach the time of their step, and are believed.
+**Fix.** Either the clocks are still slow when somebody asks, or they have been corrected since.
 
-**What no design can mend.** The expected failure has an outage of 120 s and clocks that are 30 s slow. It was played beside an outage of 90 s with right clocks, both with IDs by the cluster's time.
-At the end the two had the same version of the atlas, the same `Past`, and clocks within 0.1 s, though the true times were 30 s apart. Only the first lost its change. Nothing within the cluster tells the two apart.
-The date in an ID could, if the client's own clock made it, but Fletch's clients use the cluster's, and a caller must not move a change's date.
+| Case | What happens |
+|---|---|
+| Still slow, or the consumer's clock is fast | Each attempt has the consumer's clock. The start is the earlier of the time's two readings |
+| Corrected | Each proxy compares the cluster's dates with its monotonic clock, and reports a step. The atlas keeps its date, and earlier starts get a gap (`controller/steps.go`). The file `time` carries that comparison over a stop within one boot |
+| `--since 2h` | It counts from the cluster's time, so the operator's clock has no part |
+| `revert` with a date, while the clocks differ | It refuses, since too early is as wrong as too late |
 
-**Clocks that are plainly slow.** If the clocks are slower than the outage was long, the proxies can see that they are wrong, though not by how much.
-From cluster version 3, an atlas that resumes over 10 s behind its own `Past` opens a span in `Untimed`, which ends when the clocks are believed again. A start from a time within it gets a `dropped` gap of shelf 0.
-That gap is needless if a machine stayed up and counted the stop. We did not tell the two apart, since a proxy that counts on under a standing `Past` reports the same. On six real proxies that were killed and came back ten minutes slow, such a start got the gap, also after the repair. Under right clocks none did.
+Two earlier fixes stay. A proxy counts on while the atlas's time stands still (`Env.Adopt`). And an atlas that resumes over 10 s behind its own `Past` opens a span in `Untimed`.
 
-**Why it is open.** Beside the bound, these get no gap. They follow from the code.
-- A holder that has joined or booted since a step of the clocks, while the atlas's voters ran on.
-- Clocks that are behind the outage's start, but not behind `Past`, which may be older.
-- A start that is served before its proxy has the version with the span.
+**What lost.**
+- Shifting every time by the difference of the clocks. A date that is copied from `fletch history` is by the cluster's clock already, and a slow laptop would then have moved it past its change.
+- The clock in the request's body. A retry sends the same body, and an old reading errs toward a late start. Earlier releases would also have refused the member.
+- Letting the atlas's leader alone watch for steps. To it, its own freeze looks the same, and a new leader may have started after the step. So a step counts unless more proxies have run through it without seeing it.
+- A span in `Untimed` for a step. A jump eight days ahead would have refused all starts for eight days, and `TestWrongClocksEndNoRecord` demands no gap once a jump is undone. A list of steps can take one back.
 
-**Test.** `TestAStartGetsAGapIfClocksWerePlainlySlowAfterAPowerCut`, `TestAVersionOfTheAtlasUnderSlowClocksMisdatesNoChange` and `TestAnAtlasWhoseTimeStandsStillLosesNoneForTheNextRun` pass. `TestSlowClocksAfterAPowerCutMisdateNoChange` is expected to fail.
+**Cost.** A freeze of all machines, as when a laptop with `fletch dev` sleeps, looks like a step, so earlier starts get a needless gap. A proxy that has seen a step answers starts from a time with 503 for 5 s.
+If the clocks are still slow, a time like `2h` that reaches back beyond the outage covers as much more as they are slow.
+
+**What no design can mend** is in [the guarantees](../docs/guarantees.md#starts-from-a-time), with its two runs. A gap in one would be a gap after every power cut.
+
+**Test.** `TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne`, `TestAStartFromBeforeTheRepairOfSlowClocksGetsAGap` and `TestAFrozenProxyIsNoStepOfTheClustersTime`.
+On real processes, `TestAStartFromATimeMissesNothingThatSlowClocksHaveDated` and `TestARevertGoesByTheClustersClock`. `TestSlowClocksThatAreRepairedWhileAllMachinesAreOffLookLikeRightOnes` pins the bound.

@@ -20,7 +20,7 @@ import (
 func init() { commands = append(commands, newHistory, newRevert) }
 
 // moment is a flag that takes a time, or how long ago that was.
-type moment time.Time
+type moment undo.Moment
 
 func (m *moment) Type() string   { return "time" }
 func (m *moment) String() string { return "" }
@@ -28,24 +28,40 @@ func (m *moment) String() string { return "" }
 func (m *moment) Set(text string) error {
 	at, err := time.Parse(time.RFC3339, text)
 	if ago := new(period); ago.Set(text) == nil {
-		at = time.Now().Add(-time.Duration(*ago))
+		*m = moment{Ago: (*time.Duration)(ago)}
+		return nil
 	} else if err != nil {
 		return errors.New("it is a time like 2027-01-31T12:00:00Z, or how long ago that was, like 90m or 2d")
 	}
-	*m = moment(at)
+	*m = moment{At: at}
 	return nil
 }
 
-func addScopeFlags(cmd *cobra.Command, scope *undo.Scope) {
-	cmd.Flags().Var((*moment)(&scope.Since), "since", "only changes from this time on, like 90m or 2027-01-31T12:00:00Z")
+func addScopeFlags(cmd *cobra.Command, scope *undo.Scope, since *undo.Moment) {
+	cmd.Flags().Var((*moment)(since), "since", "only changes from this time on, like 90m or 2027-01-31T12:00:00Z")
 	cmd.Flags().StringVar(&scope.Feed, "feed", "", "the `name` of the feed to read (default: any that have these keys)")
+}
+
+// dateSpan gives a revert its times, by the cluster's clock.
+func dateSpan(ctx context.Context, r *undo.Revert, since, until undo.Moment) (err error) {
+	if r.Clock, err = undo.ReadClock(ctx, r.Cluster); err != nil {
+		return err
+	}
+	for date, m := range map[*time.Time]undo.Moment{&r.Since: since, &r.Until: until} {
+		if *date, err = r.Clock.Date(m); err != nil && !r.AcceptGaps {
+			return hinted(err, "nothing was reverted; say how long ago it was, like 90m, or add --accept-gaps if it is a date that `fletch history` shows")
+		} else if err != nil {
+			*date = m.At
+		}
+	}
+	return nil
 }
 
 func explainUndo(err error) error {
 	if _, gap := errors.AsType[*client.GapError](err); gap {
 		return hinted(err, "nothing was reverted; try a later --since, or --accept-gaps with --dry-run")
 	} else if errors.Is(err, undo.ErrMisdated) {
-		return hinted(err, "nothing was reverted; check this machine's clock, or use --operation, or --accept-gaps with --dry-run")
+		return hinted(err, "nothing was reverted; use --operation, or --accept-gaps with --dry-run")
 	} else if errors.Is(err, undo.ErrNoFeed) {
 		return hinted(err, "changes are kept only once `fletch feed create` has asked for them")
 	}
@@ -58,11 +74,19 @@ func newHistory() *cobra.Command {
 		Example: "  fletch history event/7/prices --since 1h", Args: exactly(1),
 	}
 	var scope undo.Scope
-	addScopeFlags(cmd, &scope)
+	var since undo.Moment
+	addScopeFlags(cmd, &scope, &since)
 	limit := cmd.Flags().Uint16("limit", 100, "show only the last `number` of changes")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		if scope.Cluster, scope.Key = c, args[0]; scope.Key == "" {
 			return errors.New("the key is empty")
+		}
+		clock, err := undo.ReadClock(ctx, c)
+		if err != nil {
+			return err
+		}
+		if scope.Since, err = clock.Date(since); err != nil {
+			out.note("This starts from the earlier of two times, since %v.", err)
 		}
 		changes, count, gaps, err := scope.History(ctx, int(*limit))
 		if err != nil {
@@ -116,8 +140,9 @@ It is safe to run again, if its times are absolute.`,
 	r, flags := &undo.Revert{}, cmd.Flags()
 	flags.StringVar(&r.Prefix, "prefix", "", "only keys with this `start`")
 	flags.StringVar(&r.Key, "key", "", "only this `key`")
-	addScopeFlags(cmd, &r.Scope)
-	flags.Var((*moment)(&r.Until), "until", "only changes before this time")
+	var since, until undo.Moment
+	addScopeFlags(cmd, &r.Scope, &since)
+	flags.Var((*moment)(&until), "until", "only changes before this time")
 	writer := flags.String("written-by", "", "only changes by this `module`, or one version of it, like prices@2")
 	flags.StringVar(&r.Operation, "operation", "", "only the changes of the operation with this `ID`")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "change nothing, and say what would be")
@@ -132,7 +157,7 @@ It is safe to run again, if its times are absolute.`,
 				return fmt.Errorf("--%s is empty", name)
 			}
 		}
-		if err := cmp.Or(parseCulprit(r, *writer), checkSpan(r)); err != nil {
+		if err := cmp.Or(parseCulprit(r, *writer), dateSpan(ctx, r, since, until), checkSpan(r)); err != nil {
 			return err
 		}
 		keys, err := r.Run(ctx)

@@ -8,7 +8,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 func TestTheFirstProxysClockDoesNotSetTheClustersPast(t *testing.T) {
@@ -28,10 +27,8 @@ func TestTheFirstProxysClockDoesNotSetTheClustersPast(t *testing.T) {
 
 func TestSlowClocksAfterAStopMisdateNoChange(t *testing.T) { startWithSlowClocks(t, true) }
 
-func TestSlowClocksAfterAPowerCutMisdateNoChange(t *testing.T) {
-	if knownbug.Fails(t, 1486, "the consumer has 0 changes") {
-		return
-	}
+// Bug 1486.
+func TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne(t *testing.T) {
 	startWithSlowClocks(t, false)
 }
 
@@ -62,24 +59,114 @@ func TestAStartGetsAGapIfClocksWerePlainlySlowAfterAPowerCut(t *testing.T) {
 	s.require(len(gapsFrom(s.moment())) == 0, "a start after the repair gets a gap")
 }
 
+const slowBy = time.Minute / 2
+
 func startWithSlowClocks(t *testing.T, stayedUp bool) {
-	const slow = time.Minute / 2
+	s, since := changeUnderSlowClocks(t, stayedUp)
+	if !stayedUp {
+		since = changefeed.StartFor(since, object.Millis(slowBy.Milliseconds()))
+	}
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 1)
+}
+
+// changeUnderSlowClocks returns a true time from just before the change.
+func changeUnderSlowClocks(t *testing.T, stayedUp bool) (*feedStory, object.Millis) {
 	s := newFeedStory(t, time.Hour, roomyFeed)
-	crashAll(s.machines)
-	s.Advance(2 * time.Minute)
-	for _, m := range s.machines {
-		m.SetWallError(-slow)
-		m.Restart()
+	s.stopAll(2*time.Minute, -slowBy, func(m *Machine) {
 		if stayedUp {
 			m.Core().CountStop(s.Wall())
 		}
-	}
-	s.settle()
+	})
 	since, op := s.moment(), s.Write(map[object.Key]string{s.key: "1"})
 	answer := await(s.Cluster, func(done func(node.Answer)) { s.Machine("seoul-1").Submit(op, Timeout, done) })
 	s.require(answer.Outcome.Status == object.Succeeded, "a write gets %+v", answer.Outcome)
 	s.Advance(time.Second)
+	return s, since
+}
+
+// stopAll stops all proxies for some time, and starts them with their clocks off by some error.
+func (s *feedStory) stopAll(length, wrong time.Duration, started func(*Machine)) {
+	crashAll(s.machines)
+	s.Advance(length)
+	for _, m := range s.machines {
+		m.SetWallError(wrong)
+		m.Restart()
+		started(m)
+	}
+	s.settle()
+}
+
+func TestAStartFromBeforeTheRepairOfSlowClocksGetsAGap(t *testing.T) {
+	for name, repair := range map[string]func(*feedStory){
+		"while they run": func(s *feedStory) {
+			for _, m := range s.machines {
+				m.SetWallError(0)
+			}
+		},
+		"as each restarts": func(s *feedStory) {
+			for _, m := range s.machines {
+				crashAll([]*Machine{m})
+				m.SetWallError(0)
+				m.Restart()
+				s.settle()
+			}
+		},
+		"while all are stopped, and one machine stays up": func(s *feedStory) {
+			s.stopAll(time.Minute, 0, func(m *Machine) {
+				if m == s.machines[3] {
+					m.Core().KnewTime(s.Wall() - object.Millis(slowBy.Milliseconds()))
+				}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, since := changeUnderSlowClocks(t, false)
+			repair(s)
+			s.Advance(5 * time.Second)
+			s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, changefeed.Dropped)
+			s.finish(s.Consume(s.feed, ConsumerOptions{Since: s.moment()}), 0)
+		})
+	}
+}
+
+func TestAFrozenProxyIsNoStepOfTheClustersTime(t *testing.T) {
+	s := newFeedStory(t, time.Hour, roomyFeed)
+	since := s.moment()
+	s.write("osaka-1", 1)
+	for _, m := range s.machines {
+		thaw := m.Freeze()
+		s.Advance(15 * time.Second)
+		thaw()
+		s.settle()
+		s.Advance(5 * time.Second)
+	}
 	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 1)
+}
+
+// This pins the bound of docs/guarantees.md. The two runs differ only in how long the machines were off each time,
+// so the clocks show the same throughout both. A gap in the first would be one after every power cut.
+func TestSlowClocksThatAreRepairedWhileAllMachinesAreOffLookLikeRightOnes(t *testing.T) {
+	var changes [2]int
+	var past [2]object.Millis
+	t.Run("both", func(t *testing.T) {
+		for i, slow := range []time.Duration{0, slowBy} {
+			t.Run(slow.String(), func(t *testing.T) {
+				s := newFeedStory(t, time.Hour, roomyFeed)
+				s.stopAll(90*time.Second+slow, -slow, func(*Machine) {})
+				since, op := s.moment(), s.Write(map[object.Key]string{s.key: "1"})
+				answer := await(s.Cluster, func(done func(node.Answer)) { s.Machine("seoul-1").Submit(op, Timeout, done) })
+				s.require(answer.Outcome.Status == object.Succeeded, "a write gets %+v", answer.Outcome)
+				s.stopAll(time.Minute-slow, 0, func(*Machine) {})
+				s.Advance(5 * time.Second)
+				k := s.Consume(s.feed, ConsumerOptions{Since: since})
+				s.finish(k, 0)
+				changes[i], past[i] = k.Changes, s.atlas.Past
+			})
+		}
+	})
+	if apart := past[0] - past[1]; changes != [2]int{1, 0} || max(apart, -apart) > 2000 {
+		t.Errorf("the consumers have %v changes, and the clusters' times are %d ms apart", changes, apart)
+	}
 }
 
 func TestAVersionOfTheAtlasUnderSlowClocksMisdatesNoChange(t *testing.T) {

@@ -39,6 +39,7 @@ class Request:
     about: tuple[str, str] | None = None  # a field of the answer, and the key or name that it must have
     scouts: bool = False  # a write follows, which has no time to search again for a proxy that answers
     read_only: bool = False  # though it is no GET
+    tells_clock: bool = False  # each attempt has this machine's time
 
     @property
     def reads(self) -> bool:
@@ -67,6 +68,8 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
         connection.close()
         return Failure(Refused, "the operation has ended")
     headers = {"Authorization": f"Bearer {token}", "Fletch-Timeout": f"{int(wait * 1000)}ms", "Fletch-Target": request.path, **request.headers}
+    if request.tells_clock:
+        headers["Fletch-Clock"] = str(time.time_ns() // 1_000_000)
     try:
         connection.sock.settimeout(wait + GRACE)
         response = proxy.cluster.send(connection, request.method, proxy.prefix + request.path, request.body, headers, bool(request.keys))

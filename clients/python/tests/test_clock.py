@@ -1,10 +1,11 @@
 import time
 import uuid
+from datetime import datetime
 from unittest import mock
 
 from fletch import Client, _clock
 
-from .scripted import Case, answer
+from .scripted import Case, answer, problem
 
 CLUSTER = 1_800_000_000_000
 
@@ -32,3 +33,11 @@ class Clock(Case):
                         with mock.patch.object(time, "monotonic", lambda: monotonic() + pause):
                             write(client)
                 self.assertEqual(uuid.UUID(proxy.requests[-1][1]["Idempotency-Key"]).int >> 80, CLUSTER + pause * 1000)
+
+    def test_each_attempt_of_a_start_from_a_time_tells_the_devices_clock(self) -> None:
+        proxy = self.proxy(problem(503, "refused", "unavailable"), answer(200, {"cursor": "next", "snapshot": False, "caught_up": False, "changes": []}))
+        pages = self.client(proxy).follow_feed("all", start=datetime.now())
+        with mock.patch.object(time, "time_ns", lambda: (CLUSTER + len(proxy.requests)) * 1_000_000):
+            next(pages)
+            next(pages)
+        self.assertEqual([headers["Fletch-Clock"] for _, headers in proxy.requests], [str(CLUSTER), str(CLUSTER + 1), None])

@@ -79,11 +79,12 @@ export class GapError extends Error {
   }
 }
 
-export async function* follow<T>(read: FeedRead, fetchPage: (body: string) => Promise<FeedPage<T>>): AsyncGenerator<FeedPage<T>> {
+export async function* follow<T>(read: FeedRead, fetchPage: (body: string, fromATime: boolean) => Promise<FeedPage<T>>): AsyncGenerator<FeedPage<T>> {
   const { from, prefix, key, share, shares, cursor, accept_gaps, ...always } = read;
   let where: FeedRead = cursor ? { cursor } : { from, prefix, key, share, shares };
   for (;;) {
-    const page = await fetchPage(JSON.stringify({ wait_ms: 2000, ...always, ...where }));
+    const fromATime = ![undefined, "snapshot", "oldest", "now"].includes(where.from as string | undefined);
+    const page = await fetchPage(JSON.stringify({ wait_ms: 2000, ...always, ...where }), fromATime);
     if (page.gaps && !accept_gaps) throw new GapError(page);
     where = { cursor: page.cursor };
     yield page;

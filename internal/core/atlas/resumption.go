@@ -15,6 +15,9 @@ const ResumptionsSince format.Version = 2
 // UntimedSince is the cluster version from which an atlas has Untimed.
 const UntimedSince format.Version = 3
 
+// StepsSince is the cluster version from which an atlas has Steps.
+const StepsSince format.Version = 4
+
 // Resumption is the last time that the atlas's voters went on after they may all have had old disks.
 //
 // A witness that nobody waited for may then return with versions that they have forgotten. Were its atlas

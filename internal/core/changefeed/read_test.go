@@ -20,7 +20,7 @@ func pageOfSpans(t *testing.T, held [3]Span, begin func(Reader) *Read) *Page {
 	for i, span := range held {
 		b := newBench(t)
 		b.fill(span.First, span.End)
-		b.setHeads([]Head{{Stream: theStream, Length: span.End, InTouch: true, Leads: i == 1}}, b.now)
+		b.setHeads([]Head{{Stream: theStream, Length: span.End, InTouch: true, Leads: i == 1}}, b.now, false)
 		a, keepers = b.atlas, append(keepers, NewKeeper(object.ProxyID(i+1), b.Store, nil))
 	}
 	a.Regions, a.Proxies = make([]atlas.Region, 1), []atlas.Proxy{{ID: 1, State: atlas.Up}, {ID: 2, State: atlas.Up}, {ID: 3, State: atlas.Up}}

@@ -53,9 +53,9 @@ func (r *Recorder) add(id object.ShelfID, stream *shelf.Stream, p *shelf.Publica
 }
 
 // SetHeads lists the streams of this proxy's replicas, and tells a time that has surely come.
-func (r *Recorder) SetHeads(heads []Head, past object.Millis) {
+func (r *Recorder) SetHeads(heads []Head, past object.Millis, stepped bool) {
 	if r.store != nil {
-		r.store.setHeads(heads, past)
+		r.store.setHeads(heads, past, stepped)
 	}
 }
 

@@ -162,6 +162,19 @@ func (r *Read) precedesFeed() bool {
 
 // startsUntimed reports whether changes from after the time that a consumer has asked for may be dated before it.
 func (r *Read) startsUntimed() bool {
-	since := r.question.Since
-	return r.question.Kind == Positions && since != Oldest && object.Dates{Later: r.Atlas.Untimed}.Has(since)
+	since, steps := r.question.Since, r.Atlas.Steps
+	beforeAStep := len(steps) > 0 && since < steps[len(steps)-1]
+	return r.question.Kind == Positions && since != Oldest && (beforeAStep || object.Dates{Later: r.Atlas.Untimed}.Has(since))
+}
+
+// askersSlack is how far a consumer's clock may be ahead without that counting, and covers the time that its request has taken.
+const askersSlack object.Millis = 2000
+
+// StartFor returns the date to start from, for a time that a consumer has named while its clock was some way ahead of the cluster's dates.
+// Nothing shows which of the two is right, or by which it has taken that time. So this is the earlier reading: an early start only costs work.
+func StartFor(since, lead object.Millis) object.Millis {
+	if lead <= askersSlack || since == Oldest || since == Now {
+		return since
+	}
+	return max(since-lead-askersSlack, 1)
 }

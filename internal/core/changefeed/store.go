@@ -39,6 +39,7 @@ type Store struct {
 	asked, synced Ticket
 	erased        atlas.Version
 	past          object.Millis // see env.Env.Past
+	stepped       bool
 	round         round
 	disk          diskState
 
@@ -219,16 +220,22 @@ func (s *Store) hold(st *stream, number uint64, r *Record) {
 	st.length = max(st.length, number+1)
 }
 
-func (s *Store) setHeads(heads []Head, past object.Millis) {
+func (s *Store) setHeads(heads []Head, past object.Millis, stepped bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heads, s.past = heads, past
+	s.heads, s.past, s.stepped = heads, past, stepped
 }
 
 // Past is the core's latest env.Env.Past.
 func (s *Store) Past() (past object.Millis) {
 	s.locked(func() { past = s.past })
 	return past
+}
+
+// JustStepped reports whether this proxy has seen the cluster's time step so lately that the atlas may not say so yet.
+func (s *Store) JustStepped() (stepped bool) {
+	s.locked(func() { stepped = s.stepped })
+	return stepped
 }
 
 // head finds that of a stream. Its caller has the lock.

@@ -35,9 +35,7 @@ func (x *runner) publication(asked, op *object.Operation) shelf.Publication {
 	if p.At == 0 {
 		p.At = x.Env.WallAtZero + object.Millis(x.Env.Now.Milliseconds())
 	}
-	if past := max(x.Env.Past(), x.Env.PastWithStop()); p.At < past-shelf.SlowClocks {
-		p.At = past
-	}
+	p.At = shelf.DateOf(p.At, max(x.Env.Past(), x.Env.PastWithStop()))
 	if asked.RunsFollowUp() {
 		p.ID = asked.Step.FollowUp
 	}

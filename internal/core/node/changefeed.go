@@ -91,7 +91,7 @@ func (r *replicaSet) reportStreams() {
 			})
 		}
 	}
-	r.recorder.SetHeads(heads, max(r.env.Past(), r.env.PastWithStop()))
+	r.recorder.SetHeads(heads, max(r.env.Past(), r.env.PastWithStop()), justStepped(r.env))
 }
 
 // drafted is a stream's length in the draft, or 0 if the shelf is not led here.

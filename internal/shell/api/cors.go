@@ -9,7 +9,7 @@ import (
 
 const (
 	corsMethods        = "GET, HEAD, POST, PUT, DELETE"
-	corsRequestHeaders = "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Fletch-Direct, Fletch-Last-Resort, Fletch-Priority, Fletch-Sent, Fletch-Target, Fletch-Timeout, Fletch-Timing, Cache-Control, Last-Event-ID, Traceparent, Tracestate"
+	corsRequestHeaders = "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Fletch-Clock, Fletch-Direct, Fletch-Last-Resort, Fletch-Priority, Fletch-Sent, Fletch-Target, Fletch-Timeout, Fletch-Timing, Cache-Control, Last-Event-ID, Traceparent, Tracestate"
 	corsAnswerHeaders  = "ETag, Fletch-Epoch, Fletch-Holder, Fletch-Time, Fletch-Trace, Idempotency-Key, Retry-After, Server-Timing, WWW-Authenticate"
 	// corsSeconds is the longest that Chrome remembers a preflight.
 	corsSeconds = "7200"

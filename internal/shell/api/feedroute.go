@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,7 +29,16 @@ const (
 // FeedPager is feeds.Service.
 type FeedPager interface {
 	Page(context.Context, feeds.Request) (_ *changefeed.Page, release func(), _ error)
+	Date() object.Millis
 	Sizes() map[atlas.Version]int64
+}
+
+// feedTime tells the date that a change gets now.
+func (s *Server) feedTime(x *exchange) *problem.Problem {
+	if !s.backend.KnowsTime() {
+		return problem.Unavailable.Because("this proxy has just started, and has yet to be told the cluster's time")
+	}
+	return x.AnswerWith(map[string]time.Time{"now": time.UnixMilli(int64(s.config.Feeds.Date())).UTC()})
 }
 
 func (s *Server) readFeed(x *exchange) *problem.Problem {
@@ -46,7 +56,7 @@ func (s *Server) readFeed(x *exchange) *problem.Problem {
 		return problem.NotFound.Because("there is no feed named %.80q", x.Name())
 	}
 	request, p := parseFeedRead(feed, &spec)
-	if p = cmp.Or(p, x.mayReadFeed(&request)); p != nil {
+	if p = cmp.Or(p, x.mayReadFeed(&request), x.readClock(&request)); p != nil {
 		return p
 	}
 	request.Wait = min(request.Wait, x.Timeout/2)
@@ -127,6 +137,16 @@ func parseFeedStart(r *feeds.Request, start *client.FeedStart) *problem.Problem 
 	default:
 		return problem.Invalid.Because(`give a cursor, or else from: "snapshot", "oldest", "now", or a time like 2027-01-31T12:00:00Z`)
 	}
+	return nil
+}
+
+func (x *exchange) readClock(r *feeds.Request) *problem.Problem {
+	text := x.header("Fletch-Clock")
+	clock, err := strconv.ParseUint(string(text), 10, 53)
+	if len(text) > 0 && err != nil {
+		return problem.Invalid.Because("Fletch-Clock is a time in milliseconds since 1970, not %.40q", text)
+	}
+	r.Clock = object.Millis(clock)
 	return nil
 }
 

@@ -747,6 +747,17 @@ paths:
                 properties:
                   feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/feed-time:
+    get:
+      operationId: feedTime
+      summary: Tell the date that a change gets now (scope read or admin)
+      responses:
+        "200":
+          description: The date, from which to count a start like "two hours ago".
+          content:
+            application/json:
+              schema: {type: object, required: [now], properties: {now: {type: string, format: date-time}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/feeds/{name}:
     put:
       operationId: putFeed
@@ -777,6 +788,9 @@ paths:
       description: |
         It only reads, and is a POST because a large cluster's cursor is too long for a URL. Give either a cursor, or `from`
         and perhaps `prefix`, `key`, `share` and `shares`, which the cursors then remember. The first page has no changes.
+
+        With a time for `from`, send your own clock in the header `Fletch-Clock`, in milliseconds since 1970 and anew in each attempt.
+        If that is over 2 s ahead of the cluster's, the start is earlier by as much, and by 2 s more.
       parameters: *named
       requestBody:
         required: true

@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 const (
@@ -35,6 +36,8 @@ type Request struct {
 	Filter   changefeed.Filter
 	Snapshot bool
 	Since    object.Millis
+	// Clock is the consumer's, if it has told that.
+	Clock object.Millis
 	// Wait is how long to wait for something to tell. Bytes and FromLeaders are as in a changefeed.Reader, but 0 bytes leaves the size to the cursor's pace.
 	Wait        time.Duration
 	Bytes       int
@@ -64,8 +67,11 @@ func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error)
 	switch {
 	case r.Cursor == nil && r.Snapshot:
 		return s.announceCut(ctx, r.Feed, r.Filter)
+	case r.Cursor == nil && r.Since != changefeed.Oldest && r.Since != changefeed.Now && s.Store.JustStepped():
+		return nil, errors.New("the cluster's time has just stepped, so it cannot yet be told which changes came after that time")
 	case r.Cursor == nil:
 		r.Bytes = glanceBytes // it gets no records
+		r.Since = changefeed.StartFor(r.Since, r.Clock-s.Date())
 		return s.makeInTurn(ctx, &r, s.reader(&r).Seek(r.Filter, r.Since))
 	case r.Cursor.InSnapshot():
 		return s.snapshotPage(ctx, &r)
@@ -88,6 +94,9 @@ func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error)
 		r.Cursor = page.Cursor
 	}
 }
+
+// Date is the one that a change gets now.
+func (s *Service) Date() object.Millis { return shelf.DateOf(s.Now(), s.Store.Past()) }
 
 // reopened is Cursor.Reopened by the newest atlas, since this proxy may only have yet to hear of a shelf's end.
 func (s *Service) reopened(ctx context.Context, cursor *changefeed.Cursor) (*changefeed.Page, error) {
@@ -168,9 +177,9 @@ func (s *Service) askAll(ctx context.Context, read *changefeed.Read, asks []chan
 
 // announceCut begins a snapshot. Every shelf halts for a cut, so none is announced that could not succeed.
 func (s *Service) announceCut(ctx context.Context, feed *atlas.Feed, filter changefeed.Filter) (*changefeed.Page, error) {
-	for _, shelf := range s.Proxy.Atlas().Shelves {
-		if shelf.Stranded {
-			return nil, fmt.Errorf("there can be no snapshot while shelf %d is stranded", shelf.ID)
+	for _, planned := range s.Proxy.Atlas().Shelves {
+		if planned.Stranded {
+			return nil, fmt.Errorf("there can be no snapshot while shelf %d is stranded", planned.ID)
 		}
 	}
 	cursor := changefeed.NewCursor(feed, filter)

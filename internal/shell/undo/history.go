@@ -26,7 +26,7 @@ type Scope struct {
 	Feed string
 	// One of Key and Prefix is empty.
 	Key, Prefix string
-	// Since may be zero, for all that is kept.
+	// Since is by the cluster's clock. It may be zero, for all that is kept.
 	Since time.Time
 }
 

@@ -40,7 +40,7 @@ func (r *reading) begin(ctx context.Context, do func(*client.FeedChange)) error 
 		start.From = r.Since.Format(time.RFC3339Nano)
 	}
 	for _, f := range feeds {
-		from, earlier := &source{f.Name, client.FeedRead{FeedStart: start, PreviousValues: true}}, len(r.gaps)
+		from, earlier := &source{f.Name, client.FeedRead{FeedStart: start, PreviousValues: true, ByFeedTime: true}}, len(r.gaps)
 		if err := r.catchUp(ctx, from, do); err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ import (
 // groupsAtOnce hides the round trips to far holders.
 const groupsAtOnce = 128
 
-// clockSlack is how far the cluster's clock may be ahead of this machine's.
+// clockSlack is how far a shelf's clocks may be ahead of the cluster's.
 const clockSlack = time.Minute
 
 // ErrMisdated refuses a revert whose times cannot tell which changes it means.
@@ -32,6 +32,7 @@ var ErrMisdated = errors.New("some changes are dated in the future, so nothing s
 // Revert undoes the changes in a scope that meet all its conditions. Those that are zero are met by any.
 type Revert struct {
 	Scope
+	Clock         Clock
 	Until         time.Time
 	Module        string
 	ModuleVersion uint64
@@ -167,7 +168,7 @@ func (r *Revert) gather(ctx context.Context) (map[string]*Key, error) {
 			byName[c.Key] = &Key{Key: c.Key}
 		}
 		byName[c.Key].note(c, r.undoes(c))
-		misdated = misdated || r.Operation == "" && r.blames(c) && time.Until(c.At) > clockSlack
+		misdated = misdated || r.Operation == "" && r.blames(c) && c.At.Sub(r.Clock.Now()) > clockSlack
 	})
 	if err != nil {
 		return nil, err
@@ -201,7 +202,7 @@ func (r *Revert) gather(ctx context.Context) (map[string]*Key, error) {
 
 // checkConditions fails if no change could have met them. A token that may not list the modules gets the benefit of the doubt.
 func (r *Revert) checkConditions(ctx context.Context) error {
-	if r.Since.After(time.Now()) {
+	if r.Since.After(r.Clock.Now()) {
 		return fmt.Errorf("nothing was reverted, since %s is in the future: check its time zone", r.Since.Format(time.RFC3339))
 	}
 	if r.Module == "" {
