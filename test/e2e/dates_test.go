@@ -32,6 +32,19 @@ func (c *cluster) skewClocks(by time.Duration) {
 	}
 }
 
+// outlast returns once the cluster's dates have advanced by some time.
+func (c *cluster) outlast(d time.Duration) {
+	api := c.at(c.Processes()[0].Name)
+	began, err := api.FeedTime(within(c.t))
+	check(c.t, err)
+	eventually(c.t, func() error {
+		if now, err := api.FeedTime(within(c.t)); err != nil || now.Sub(began) < d {
+			return errors.Join(err, fmt.Errorf("it is only %v", now))
+		}
+		return nil
+	})
+}
+
 // startFrom returns the gaps of a feed's first page.
 func (c *cluster) startFrom(at time.Time) []client.FeedGap {
 	page, err := c.at(c.Processes()[0].Name).ReadFeed(within(c.t), "all", client.FeedRead{FeedStart: client.FeedStart{From: at.Format(time.RFC3339Nano)}})
@@ -100,18 +113,15 @@ func TestARevertGoesByTheClustersClock(t *testing.T) {
 		}
 		return nil
 	})
-	admin.types("revert --key price --since 10m --until 0s", 1, "does not reach back")
+	admin.types("revert --key price --since 10m --until 1s", 1, "does not reach back")
 
-	stepped := time.Now()
-	eventually(t, func() error { // this machine's clock is now an hour behind the cluster's
-		if time.Since(stepped) < 8*time.Second {
-			return errors.New("the step is too recent")
-		}
-		return nil
-	})
+	c.outlast(3 * time.Second) // this machine's clock is now an hour behind the cluster's
+	since := time.Now()
+	c.outlast(10 * time.Second)
 	admin.types("put price 1", 0, "")
-	admin.types("revert --key price --since "+stepped.Format(time.RFC3339)+" --until 0s", 1, "this machine's clock")
-	admin.types(fmt.Sprintf("revert --key price --since %dms --until 0s", (time.Since(stepped)-4*time.Second).Milliseconds()), 0, "1 of 1 keys are reverted")
+	c.outlast(3 * time.Second)
+	admin.types("revert --key price --since "+since.Format(time.RFC3339)+" --until 1s", 1, "this machine's clock")
+	admin.types(fmt.Sprintf("revert --key price --since %ds --until 1s", time.Since(since)/time.Second), 0, "1 of 1 keys are reverted")
 	admin.types("get price", 0, "100")
 }
 
@@ -121,14 +131,8 @@ func TestAStartFromATimeMissesNothingThatSlowClocksHaveDated(t *testing.T) {
 	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
 	admin := c.admin()
 	admin.types("feed create all", 0, "")
-	created := time.Now()
 	c.skewClocks(-8 * time.Second)
-	eventually(t, func() error {
-		if time.Since(created) < 15*time.Second {
-			return errors.New("a start could precede the feed")
-		}
-		return nil
-	})
+	c.outlast(15 * time.Second) // so that no start precedes the feed
 	since := time.Now()
 	admin.types("put price 100", 0, "")
 	admin.types("feed follow all --until-caught-up --from "+since.Format(time.RFC3339Nano), 0, `"price"`)

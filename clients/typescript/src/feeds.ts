@@ -83,7 +83,7 @@ export async function* follow<T>(read: FeedRead, fetchPage: (body: string, fromA
   const { from, prefix, key, share, shares, cursor, accept_gaps, ...always } = read;
   let where: FeedRead = cursor ? { cursor } : { from, prefix, key, share, shares };
   for (;;) {
-    const fromATime = ![undefined, "snapshot", "oldest", "now"].includes(where.from as string | undefined);
+    const fromATime = where.from !== undefined && !["snapshot", "oldest", "now"].includes(String(where.from));
     const page = await fetchPage(JSON.stringify({ wait_ms: 2000, ...always, ...where }), fromATime);
     if (page.gaps && !accept_gaps) throw new GapError(page);
     where = { cursor: page.cursor };

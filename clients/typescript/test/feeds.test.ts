@@ -17,7 +17,7 @@ test("a start from a time tells the device's clock", async (t) => {
     told.push(new Headers(init.headers).get("Fletch-Clock"));
     return new Response('{"cursor":"next","changes":[]}');
   });
-  const pages = new Client({ urls: ["https://shop.example"], token: "t" }).followFeed("all", { from: "2027-01-31T12:00:00Z" });
+  const pages = new Client({ urls: ["https://shop.example"], token: "t" }).followFeed("all", { from: new Date(0) });
   await pages.next();
   await pages.next();
   assert.deepEqual(told, ["1800000000000", null]);
