@@ -305,8 +305,9 @@ next-slips:
 	go test -C test -count 1 -timeout 30m -v ./e2e -run '^TestUpgrade(InTheSim|ByTheRecipe)' -next-release
 
 # Breaks each rule of the design in turn, and demands that a test notices. See test/mutation/README.md.
+SHARD ?= 1/1
 mutation:
-	go run -C test ./mutation
+	go run -C test ./mutation -shard $(SHARD)
 
 # Two lists, in Markdown. Nearly every change would touch them, so they are not committed.
 .PHONY: rules bugs

@@ -41,3 +41,24 @@ func TestEveryBreakageIsInTheFileOfItsPackage(t *testing.T) {
 		}
 	}
 }
+
+func TestShardsHaveEachBreakageOnce(t *testing.T) {
+	var tried []string
+	for _, text := range []string{"1/3", "2/3", "3/3"} {
+		shard, err := shardOf([]breakage{{what: "a"}, {what: "b"}, {what: "c"}, {what: "d"}}, text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, b := range shard {
+			tried = append(tried, b.what)
+		}
+	}
+	if got := strings.Join(tried, ""); got != "adbc" {
+		t.Errorf("the shards have %s", got)
+	}
+	for _, text := range []string{"", "0/3", "4/3", "1/0", "2"} {
+		if _, err := shardOf(nil, text); err == nil {
+			t.Errorf("%q is taken for a shard", text)
+		}
+	}
+}

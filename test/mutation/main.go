@@ -5,26 +5,29 @@
 //
 // Run it from the repository's root:
 //
-//	go run -C test ./mutation [-only TEXT] [-jobs N] [-list]
+//	go run -C test ./mutation [-only TEXT] [-shard I/N] [-jobs N] [-list]
 package main
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
+	"os/signal"
 	"regexp"
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func main() {
 	only := flag.String("only", "", "try only the breakages whose rule, description, test or file in the catalogue has this text")
+	shard := flag.String("shard", "1/1", "try only one of some equal parts, such as 2/3")
 	list := flag.Bool("list", false, "print the rules and their breakages in Markdown, and try nothing")
 	jobs := flag.Int("jobs", max(1, runtime.GOMAXPROCS(0)/2), "how many breakages to try at once")
 	flag.Parse()
@@ -33,6 +36,9 @@ func main() {
 		err = os.Chdir("..") // from this module to the repository's root
 	}
 	breakages = slices.DeleteFunc(breakages, func(b breakage) bool { return !strings.Contains(b.rule+b.what+b.test+b.listedIn, *only) })
+	if err == nil {
+		breakages, err = shardOf(breakages, *shard)
+	}
 	switch {
 	case err != nil:
 	case *list:
@@ -46,54 +52,70 @@ func main() {
 	}
 }
 
+// shardOf returns every nth breakage, from the ith on, for a text "i/n".
+func shardOf(breakages []breakage, text string) (shard []breakage, err error) {
+	var i, n int
+	if _, err := fmt.Sscanf(text, "%d/%d", &i, &n); err != nil || i < 1 || i > n {
+		return nil, fmt.Errorf("a shard is like 2/3, not %q", text)
+	}
+	for i--; i < len(breakages); i += n {
+		shard = append(shard, breakages[i])
+	}
+	return shard, nil
+}
+
 // result is what became of one breakage.
 type result struct {
 	complaint string
 	err       error
+	took      time.Duration
 }
 
-// start tries the breakages, some at a time. Each result arrives on a channel of its own.
-func start(breakages []breakage, jobs int) []chan result {
-	results := make([]chan result, len(breakages))
-	queue := make(chan int, len(breakages))
-	for i := range breakages {
-		results[i] = make(chan result, 1)
-		queue <- i
-	}
-	close(queue)
-	intact := map[string]func() string{} // a test runs on the intact code only once
-	for _, b := range breakages {
-		intact[b.pkg+b.test] = sync.OnceValue(func() string { return runTest(b) })
-	}
-	for range jobs {
-		go func() {
-			for i := range queue {
-				b := breakages[i]
-				complaint, err := try(b, intact[b.pkg+b.test]())
-				results[i] <- result{complaint, err}
-			}
-		}()
-	}
-	return results
-}
-
-// tryAll prints the results in the catalogue's order.
+// tryAll tries some breakages at a time, and prints the results in the catalogue's order.
 func tryAll(breakages []breakage, jobs int) error {
 	if len(breakages) == 0 {
 		return errors.New("no breakage matches")
 	}
-	results := start(breakages, jobs)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	w, err := openWorkshop(ctx, breakages, jobs)
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	results := make([]chan result, len(breakages))
+	for i := range results {
+		results[i] = make(chan result, 1)
+	}
+	go func() {
+		var tries errgroup.Group
+		tries.SetLimit(jobs)
+		for i, b := range breakages {
+			tries.Go(func() error {
+				began := time.Now()
+				complaint, err := try(w, b)
+				results[i] <- result{complaint, err, time.Since(began)}
+				return nil
+			})
+		}
+	}()
+
 	failed, rule := 0, ""
 	for i, b := range breakages {
+		r := <-results[i]
+		if ctx.Err() != nil {
+			failed++
+			continue
+		}
 		if b.rule != rule {
 			rule = b.rule
 			fmt.Printf("\n%s\n", rule)
 		}
-		if r := <-results[i]; r.err != nil {
+		if r.err != nil {
 			failed++
 			fmt.Printf("  FAILED  %s\n          %v\n", b.what, r.err)
 		} else {
-			fmt.Printf("  caught  %s\n          %s: %.140s\n", b.what, b.test, r.complaint)
+			fmt.Printf("  caught  %s (%.0f s)\n          %s: %.140s\n", b.what, r.took.Seconds(), b.test, r.complaint)
 		}
 	}
 	if failed > 0 {
@@ -107,24 +129,13 @@ var complaints = regexp.MustCompile(`(?m)^(?:\s+\w+\.go:\d+: |panic: )(.*)`)
 
 // try returns what the test says of a breakage. A test that fails anyway proves
 // nothing, and neither does a breakage that does not compile.
-func try(b breakage, intactOutput string) (complaint string, err error) {
-	broken, err := b.apply(".")
-	if err != nil {
+func try(w *workshop, b breakage) (complaint string, err error) {
+	if output := w.intact[b.pkg+b.test](); !strings.Contains(output, "--- PASS: "+b.test+" ") {
+		return "", fmt.Errorf("%s does not pass on the intact code:\n%s", b.test, output)
+	}
+	switch output, err := w.runBroken(b); {
+	case err != nil:
 		return "", err
-	}
-	if !strings.Contains(intactOutput, "--- PASS: "+b.test+" ") {
-		return "", fmt.Errorf("%s does not pass on the intact code:\n%s", b.test, intactOutput)
-	}
-	dir, err := os.MkdirTemp("", "mutation")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(dir)
-	overlay, err := writeOverlay(dir, broken)
-	if err != nil {
-		return "", err
-	}
-	switch output := runTest(b, "-overlay", overlay); {
 	case strings.Contains(output, "--- PASS: "+b.test+" "):
 		return "", fmt.Errorf("it survived %s", b.test)
 	case !strings.Contains(output, "--- FAIL: "+b.test+" "):
@@ -135,30 +146,4 @@ func try(b breakage, intactOutput string) (complaint string, err error) {
 		}
 		return complaint, nil
 	}
-}
-
-func runTest(b breakage, flags ...string) string {
-	pattern := "^" + strings.ReplaceAll(b.test, "/", "$/^") + "$"
-	args := slices.Concat([]string{"test", "-v", "-vet=off", "-tags=quiet", "-timeout=2m", "-run", pattern}, flags)
-	cmd := exec.Command("go", args...)
-	cmd.Dir = b.pkg // whose module may be any
-	output, err := cmd.CombinedOutput()
-	return fmt.Sprintln(string(output), err)
-}
-
-func writeOverlay(dir string, sources map[string]string) (path string, err error) {
-	replace := map[string]string{}
-	for file, source := range sources {
-		original, err := filepath.Abs(file)
-		if err != nil {
-			return "", err
-		}
-		replace[original] = filepath.Join(dir, strings.ReplaceAll(file, "/", "_"))
-		if err := os.WriteFile(replace[original], []byte(source), 0o600); err != nil {
-			return "", err
-		}
-	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
-	path = filepath.Join(dir, "overlay.json")
-	return path, os.WriteFile(path, overlay, 0o600)
 }
