@@ -42,6 +42,7 @@ var (
 	cores    = flag.Float64("cores", float64(runtime.NumCPU()), "how many to keep busy")
 	out      = flag.String("out", "", "the `folder` for records, logs and the verdict (default: a new temporary one)")
 	promises = flag.String("promises", "audit/PROMISES.md", "the `list`, for the IDs that no scenario tries")
+	readme   = flag.String("readme", "README.md", "the `file` whose known issues may excuse a break")
 	list     = flag.Bool("list", false, "list the scenarios")
 	recheck  = flag.String("check", "", "only check a saved `record` again")
 )
@@ -104,6 +105,7 @@ func run() (int, error) {
 	defer verdict.Close()
 	w := io.MultiWriter(os.Stdout, verdict)
 	report(w, total)
+	unlisted := reportBreaks(w, total)
 	for _, why := range unfinished {
 		fmt.Fprintln(w, "No verdict from", why)
 	}
@@ -114,7 +116,7 @@ func run() (int, error) {
 	fmt.Fprintf(w, "%d scenarios took %v. For %v of that the machine was full or slow.\n", len(chosen)**repeat, time.Since(began).Round(time.Second), slow.Round(time.Second))
 	fmt.Println("The records and logs are in", config.Out)
 	switch {
-	case len(total.Broken()) > 0:
+	case unlisted > 0:
 		return broken, nil
 	case len(unfinished) > 0:
 		return incomplete, nil
