@@ -59,6 +59,8 @@ type Config struct {
 	Token     string
 	TLS       *tls.Config
 	Now       func() time.Duration
+
+	network http.RoundTripper // in place of the real one, for tests
 }
 
 // Connections is the most that some watchers have open at once.
@@ -79,10 +81,10 @@ func Connections(l *workload.Layout, watchers []workload.Watcher) (most int) {
 func NewCrowd(config Config) (*Crowd, error) {
 	c := &Crowd{Config: config, clients: map[[2]int]*client.Client{}, exits: make([]exit, len(config.Watchers))}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	transport := exitTransport{&http.Transport{
-		DialContext: dial, DisableCompression: true,
-		TLSClientConfig: c.TLS, TLSHandshakeTimeout: 10 * time.Second,
-	}}
+	if c.network == nil {
+		c.network = &http.Transport{DialContext: dial, DisableCompression: true, TLSClientConfig: c.TLS, TLSHandshakeTimeout: 10 * time.Second}
+	}
+	transport := exitTransport{c.network}
 	for _, w := range c.Watchers {
 		if seat := [2]int{w.Region, w.Proxy}; c.clients[seat] == nil {
 			fletch, err := client.New(client.Config{URLs: c.proxiesOf(w.Region, w.Proxy), Token: c.Token, Transport: transport})

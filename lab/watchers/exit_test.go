@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -29,18 +30,17 @@ func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 		"too late":        {sendsAfter: Linger, missed: 1},
 		"after a silence": {sendsAfter: Linger + time.Second, fallsSilent: true, missed: 1},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var stalled atomic.Bool
-			var written atomic.Pointer[time.Time]
-			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		onAFakeClock(t, name, func(t *testing.T) {
+			var written, stalledUntil atomic.Pointer[time.Time]
+			stalledUntil.Store(new(time.Time))
+			proxy := fakeProxy(func(w http.ResponseWriter, r *http.Request) {
 				const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
 				_, _ = fmt.Fprintf(w, event+event, "block", 1, "prices", 1)
 				for began := time.Now(); r.Context().Err() == nil; time.Sleep(50 * ms) {
 					if at := written.Load(); c.fallsSilent && at != nil && time.Since(*at) > 1500*ms {
 						time.Sleep(c.sendsAfter - time.Since(*at))
 					}
-					if stalled.Load() {
+					if !stalledUntil.Load().IsZero() {
 						_, _ = fmt.Fprintf(w, event, "prices", 2)
 					}
 					if at := written.Load(); at != nil && time.Since(*at) >= c.sendsAfter {
@@ -49,18 +49,15 @@ func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 					_, _ = fmt.Fprintf(w, ": %d\n\n", time.Since(began).Milliseconds())
 					_ = http.NewResponseController(w).Flush()
 				}
-			}))
-			defer proxy.Close()
-			crowd := gatherOne(t, proxy.URL)
+			})
+			crowd, now := gatherOne(t, proxy, func() { time.Sleep(time.Until(*stalledUntil.Load())) })
 			defer crowd.Close()
 			if !c.fallsSilent {
-				// The watcher waits for this lock at its next state, which is one of the other key.
-				crowd.Recorder.keys["prices"].mu.Lock()
-				time.AfterFunc(Linger+time.Second, crowd.Recorder.keys["prices"].mu.Unlock)
-				stalled.Store(true)
+				// The watcher stalls at its next state, which is one of the other key.
+				stalledUntil.Store(new(time.Now().Add(Linger + time.Second)))
 			}
 			time.Sleep(200 * ms)
-			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
+			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, now())
 			written.Store(new(time.Now()))
 			crowd.Disperse(t.Context())
 
@@ -80,11 +77,10 @@ func TestAStarvedWatcherIsJudgedByWhatItsProxyWrote(t *testing.T) {
 func TestAProxyGainsNoTimeByWithholdingHeartbeats(t *testing.T) {
 	const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
 	for name, reconnects := range map[string]bool{"behind other events": false, "behind a late answer": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		onAFakeClock(t, name, func(t *testing.T) {
 			var written atomic.Pointer[time.Time]
 			since := func(d time.Duration) bool { return written.Load() != nil && time.Since(*written.Load()) >= d }
-			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			proxy := fakeProxy(func(w http.ResponseWriter, r *http.Request) {
 				again := since(0)
 				if !again {
 					_, _ = fmt.Fprintf(w, event+event, "block", 1, "prices", 1)
@@ -105,11 +101,10 @@ func TestAProxyGainsNoTimeByWithholdingHeartbeats(t *testing.T) {
 					}
 					_ = http.NewResponseController(w).Flush()
 				}
-			}))
-			defer proxy.Close()
-			crowd := gatherOne(t, proxy.URL)
+			})
+			crowd, now := gatherOne(t, proxy, func() {})
 			defer crowd.Close()
-			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
+			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, now())
 			written.Store(new(time.Now()))
 			crowd.Disperse(t.Context())
 
@@ -124,9 +119,6 @@ func TestAProxyGainsNoTimeByWithholdingHeartbeats(t *testing.T) {
 
 // From 1.5 s after the last write, nothing reaches the watcher for 4 s. That is longer than its client's patience.
 func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
-	if testing.Short() {
-		t.Skip("make test-all runs this")
-	}
 	const event = "event: object\ndata: {\"key\":%q,\"version\":%d,\"value\":1}\n\n"
 	for name, c := range map[string]struct {
 		proxyWrites  bool
@@ -138,11 +130,10 @@ func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
 		"the proxy stalls, and had begun late":         {false, 2700 * ms, ""},
 		"the proxy stalls, and had overstated its age": {false, 0, ": 9000\n\n"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		onAFakeClock(t, name, func(t *testing.T) {
 			var written atomic.Pointer[time.Time]
 			since := func(d time.Duration) bool { return written.Load() != nil && time.Since(*written.Load()) >= d }
-			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			proxy := fakeProxy(func(w http.ResponseWriter, r *http.Request) {
 				time.Sleep(c.answersAfter)
 				inTransit := fmt.Appendf([]byte(c.opening), event+event, "block", 1, "prices", 1)
 				for began := time.Now(); r.Context().Err() == nil; time.Sleep(50 * ms) {
@@ -160,11 +151,10 @@ func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
 						inTransit = nil
 					}
 				}
-			}))
-			defer proxy.Close()
-			crowd := gatherOne(t, proxy.URL)
+			})
+			crowd, now := gatherOne(t, proxy, func() {})
 			defer crowd.Close()
-			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, crowd.Now())
+			crowd.Recorder.Answered(&object.Operation{Keys: []object.Key{"block"}, Writes: 1}, &object.Outcome{Versions: []object.Version{2}}, now())
 			written.Store(new(time.Now()))
 			crowd.Disperse(t.Context())
 
@@ -178,27 +168,27 @@ func TestAStalledNetworkIsToldFromASilentProxy(t *testing.T) {
 
 // What comes after the silence was written in time, but the client should have said stale meanwhile.
 func TestAClientThatSitsOutASilenceGainsNothingByIt(t *testing.T) {
-	t.Parallel()
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = http.NewResponseController(w).Flush()
-		time.Sleep(Linger + 500*ms)
-		_, _ = fmt.Fprint(w, "event: object\n\n: 2100\n\n")
-	}))
-	defer proxy.Close()
-	var e exit
-	req, err := http.NewRequestWithContext(e.attach(t.Context()), http.MethodGet, proxy.URL, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	e.endAt(time.Now())
-	resp, err := exitTransport{http.DefaultTransport}.RoundTrip(req)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = resp.Body.Close() }()
-	if got, _ := io.ReadAll(resp.Body); len(got) > 0 {
-		t.Errorf("the client gets %q", got)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		proxy := fakeProxy(func(w http.ResponseWriter, _ *http.Request) {
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(Linger + 500*ms)
+			_, _ = fmt.Fprint(w, "event: object\n\n: 2100\n\n")
+		})
+		var e exit
+		req, err := http.NewRequestWithContext(e.attach(t.Context()), http.MethodGet, "http://proxy", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		e.endAt(time.Now())
+		resp, err := exitTransport{proxy}.RoundTrip(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = resp.Body.Close() }()
+		if got, _ := io.ReadAll(resp.Body); len(got) > 0 {
+			t.Errorf("the client gets %q", got)
+		}
+	})
 }
 
 // The client asks a second proxy just as the first answers, and a busy generator gets round to that request only later.
@@ -234,15 +224,20 @@ func TestALateRequestToAnotherProxyEndsNoStream(t *testing.T) {
 	}
 }
 
-// gatherOne connects one watcher of the keys "block" and "prices".
-func gatherOne(t *testing.T, url string) *Crowd {
+// gatherOne connects one watcher of the keys "block" and "prices". It calls stall whenever it has read the time, which now tells too.
+func gatherOne(t *testing.T, proxy fakeProxy, stall func()) (_ *Crowd, now func() time.Duration) {
 	t.Helper()
 	origin := time.Now()
+	now = func() time.Duration { return time.Since(origin) }
 	layout := &workload.Layout{Workload: workload.Workload{Phases: []workload.Phase{{Seconds: 1}}}}
 	all := []workload.Watcher{{Keys: []object.Key{"block", "prices"}}}
 	crowd, err := NewCrowd(Config{
-		Layout: layout, Watchers: all, Recorder: NewRecorder(all, func(history.Record) {}), Directory: [][]string{{url}}, Token: "t",
-		Now: func() time.Duration { return time.Since(origin) },
+		Layout: layout, Watchers: all, Recorder: NewRecorder(all, func(history.Record) {}), Directory: [][]string{{"http://proxy"}}, Token: "t",
+		Now: func() time.Duration {
+			defer stall()
+			return now()
+		},
+		network: proxy,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -250,7 +245,7 @@ func gatherOne(t *testing.T, url string) *Crowd {
 	if err := crowd.Gather(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	return crowd
+	return crowd, now
 }
 
 func TestAHeartbeatIsKnownWithOrWithoutALease(t *testing.T) {

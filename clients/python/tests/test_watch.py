@@ -70,11 +70,17 @@ class Watches(Case):
             with self.assertRaisesRegex(Refused, f"{status}.*too long"):
                 list(self.client(balancer).watch(["k"]))
 
+    @mock.patch("fletch._watch.SILENCE", 600)
+    @mock.patch("fletch._lease.SILENCE", 600)
+    @mock.patch("fletch._lease.FIRST_LEASE", 600)
     def test_it_is_live_only_under_a_lease_though_its_proxy_stood_still_unawares(self):
+        told, thawed = threading.Event(), threading.Event()
+
         def frozen(request):
             request.close_connection = True
             request.wfile.write(b": 0 500\n\n")
-            time.sleep(2.5)
+            told.wait(60)  # so only the end of the lease can tell
+            thawed.set()
             with contextlib.suppress(OSError):
                 for age in range(0, 60_000, 200):
                     request.wfile.write(b": %d %d\n\n" % (age, age + 1500))
@@ -82,9 +88,9 @@ class Watches(Case):
 
         with self.client(self.proxy(stream(state(1), then=frozen)), self.proxy(stream(state(2)))).watch(["k"]) as watch:
             self.assertEqual(next(watch), seen(1))
-            began = time.monotonic()
             self.assertEqual(next(watch), STALE)
-            self.assertLess(time.monotonic() - began, 2)
+            self.assertFalse(thawed.is_set())
+            told.set()
             self.assertEqual(list(islice(watch, 2)), [seen(2), LIVE])
 
     def test_it_is_stale_while_its_heartbeats_alone_are_late(self):

@@ -1,4 +1,4 @@
-//go:build slow
+//go:build slow || quiet
 
 package procedure
 
@@ -54,38 +54,43 @@ def _growing_keys():
 type form struct{ statement, receiver string }
 
 // everyForm takes the names from the interpreter, so that none can be forgotten.
-func everyForm() (forms []form) {
+func everyForm() map[string][]form {
+	forms := map[string][]form{}
 	for _, name := range append(new(rulebook).declare(new(meter).environment()).Keys(), "json.encode", "json.decode") {
 		for _, args := range []string{"a", "*a", "**a", "a, b", "a, key = b", "sep = b, *a", "*a, **b", "a, 'value', b"} {
 			if name[0] >= 'a' {
-				forms = append(forms, form{statement: name + "(" + args + ")"})
+				forms[name] = append(forms[name], form{statement: name + "(" + args + ")"})
 			}
 		}
 	}
 	for _, receiver := range []starlark.HasAttrs{starlark.String(""), starlark.Bytes(""), new(starlark.List), new(starlark.Dict)} {
 		for _, name := range receiver.AttrNames() {
 			for _, args := range []string{"", "b", "*b", "**b", "a = b", "b, 3000000", "b, b", "'a', b", "'', b", "0, b"} {
-				forms = append(forms, form{"a." + name + "(" + args + ")", receiver.Type()})
+				forms[name] = append(forms[name], form{"a." + name + "(" + args + ")", receiver.Type()})
 			}
 		}
 	}
 	const operators = "+ - * / // % & | ^ << >> += -= *= /= //= %= &= |= ^= <<= >>= == != < <= > >= in"
 	for op := range strings.FieldsSeq(operators) {
-		forms = append(forms, form{statement: "a " + op + " b"})
+		forms["operators"] = append(forms["operators"], form{statement: "a " + op + " b"})
 	}
 	for _, statement := range []string{
 		"-a", "~a", "a not in b", "a[b]", "a[b] = 0", "a[b] += 0", "a[b:]", "a[::b]", "a.nothing", "x, y = a",
 		"{a: b}", "{x: 0 for x in a}", "{x: y for x, y in a}", "b(a)", "b(*a)", "b(**a)", "[a] == [b]", "a in [b]",
 	} {
-		forms = append(forms, form{statement: statement})
+		forms["statements"] = append(forms["statements"], form{statement: statement})
 	}
 	return forms
 }
 
+// The clock stands still here, so only bytes are judged.
+func TestNoStatementAllocatesFarMoreThanItPays(t *testing.T) {
+	tryEveryForm(t, func(*testing.T) Clock { return func() time.Duration { return 0 } })
+}
+
 // Nothing can stop a builtin once it runs, so the limits hold only if every price is right. This tries
 // every builtin, method and operator on every pair of hostile values, which takes some minutes.
-func TestNoStatementCostsFarMoreThanItPays(t *testing.T) {
-	used := processorTime(t)
+func tryEveryForm(t *testing.T, newClock func(*testing.T) Clock) {
 	var source strings.Builder
 	source.WriteString(hostileHelpers + "TWINS = [")
 	for member := range strings.SplitSeq(strings.Trim(collide.Dict(2000), "{}"), `":0,`) {
@@ -95,11 +100,16 @@ func TestNoStatementCostsFarMoreThanItPays(t *testing.T) {
 	for i, expr := range hostile {
 		fmt.Fprintf(&source, "def make%d():\n    return %s\n", i, expr)
 	}
-	for _, f := range everyForm() {
-		m := mustCompile(t, source.String()+"def f(a, b):\n    "+f.statement+"\n").idle[0]
-		if complaint := firstOverrun(t, m, f, used); complaint != "" {
-			t.Errorf("%s with %s", f.statement, complaint)
-		}
+	for name, forms := range everyForm() {
+		t.Run(name, func(t *testing.T) {
+			used := newClock(t)
+			for _, f := range forms {
+				m := mustCompile(t, source.String()+"def f(a, b):\n    "+f.statement+"\n").idle[0]
+				if complaint := firstOverrun(t, m, f, used); complaint != "" {
+					t.Errorf("%s with %s", f.statement, complaint)
+				}
+			}
+		})
 	}
 }
 

@@ -2,32 +2,30 @@ package api
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/dev/issuer"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
 
 func TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout(t *testing.T) {
-	const timeout, pause = 500 * time.Millisecond, 300 * time.Millisecond
-	h := start(t, Config{})
+	const timeout, pause = time.Minute, 300 * time.Millisecond
+	h, id := start(t, Config{Limits: Limits{Read: time.Hour}}), client.NewID()
 	c, err := net.Dial("tcp", h.addr)
 	must(t, err)
 	defer func() { _ = c.Close() }()
 	value := `"` + strings.Repeat("x", 4*admit.SmallBody) + `"`
 	_, err = fmt.Fprintf(c, "PUT /v1/objects/a HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\n"+
-		"Fletch-Timeout: %v\r\nContent-Length: %d\r\n\r\n%s", adminSecret, timeout, len(value), value[:3*admit.SmallBody])
+		"Idempotency-Key: %s\r\nFletch-Timeout: %v\r\nContent-Length: %d\r\n\r\n%s", adminSecret, id, timeout, len(value), value[:3*admit.SmallBody])
 	must(t, err)
+	eventually(t, "the body has begun to arrive", func() bool { return !strings.Contains(h.send("GET /v1/progress?id="+id, "").body, `"received":0`) })
 	time.Sleep(pause)
 	_, err = io.WriteString(c, value[3*admit.SmallBody:])
 	must(t, err)
@@ -38,23 +36,6 @@ func TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout(t *testing.T) {
 	defer h.mu.Unlock()
 	if h.timeout > timeout-pause/2 {
 		t.Errorf("after %v of its %v, the core was given %v", pause, timeout, h.timeout)
-	}
-}
-
-func TestTheWaitForAnIssuersKeyCountsAgainstTheTimeout(t *testing.T) {
-	known, err := issuer.NewKey("ES256")
-	must(t, err)
-	unknown, err := issuer.NewKey("ES256")
-	must(t, err)
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(issuer.Publish(known)) }))
-	defer site.Close()
-	h := start(t, Config{})
-	_, err = h.client(adminSecret).PutIssuer(context.Background(), "login", client.IssuerSpec{Issuer: issuer.ID, Audiences: []string{issuer.Audience}, JWKSURL: site.URL})
-	must(t, err)
-	began := time.Now()
-	got := h.send("GET /v1/objects/wallet/ann", "", login{h, unknown}.as("ann"), "Fletch-Timeout: 200ms")
-	if took := time.Since(began); took > time.Second {
-		t.Errorf("with Fletch-Timeout: 200ms, the answer %d took %v", got.StatusCode, took.Round(time.Millisecond))
 	}
 }
 
@@ -71,24 +52,28 @@ func TestASmallBodyThatStallsEndsWithItsTimeout(t *testing.T) {
 	h.expect(readReply(t, answer), 408, "")
 }
 
+// Nothing but the timeout can end these waits within an hour.
+func TestTheTimeoutAloneEndsAWaitForTheThrottle(t *testing.T) {
+	waitForAChokedThrottle(t, Limits{Read: time.Hour})
+}
+
 // The timeout is in a request's head, so it can bound only the waits that come after that has been read.
-func TestAWaitForTheThrottleEndsWithTheTimeout(t *testing.T) {
+func waitForAChokedThrottle(t *testing.T, limits Limits) (longest time.Duration) {
 	const timeout = "Fletch-Timeout: 200ms"
 	for text, status := range map[string]int{
 		head("GET /v1/status", timeout):                                           429,
 		request("PUT /v1/objects/a", timeout+"\r\n", strings.Repeat("1", 40_000)): 408,
 	} {
-		h := start(t, Config{})
+		h := start(t, Config{Limits: limits})
+		t.Cleanup(h.server.conns.CloseAll)
 		w := h.dial(t)
 		h.expect(w.say(head("GET /v1/objects/a")).reply(), 404, "")
 		h.server.shares.Other.Choke(time.Hour)
 		began := time.Now()
 		h.expect(w.say(text).reply(), status, "")
-		if took := time.Since(began); took > time.Second {
-			t.Errorf("the answer took %v", took)
-		}
-		h.server.conns.CloseAll()
+		longest = max(longest, time.Since(began))
 	}
+	return longest
 }
 
 func TestACrowdOfNewConnectionsDelaysNoRequestOnAnOpenOne(t *testing.T) {

@@ -1,15 +1,17 @@
-//go:build quiet
-
 package transport
 
 import (
 	"testing"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
-// Each message is sent only once, and into the broken link. A starved proxy would drop it (bug 1912), so this needs an idle machine.
-func TestMessagesGoAroundABrokenPair(t *testing.T) {
+// A starved proxy may drop a message (bug 1912), so each is sent again until it arrives, as the core does.
+func TestRepeatedMessagesGoAroundABrokenPair(t *testing.T) { sendAroundABrokenPair(t, time.Second) }
+
+// sendAroundABrokenPair has every node send to every other, just as their link has broken.
+func sendAroundABrokenPair(t *testing.T, repeatAfter time.Duration) {
 	layouts := map[string]struct {
 		regions       []string
 		first, second []int // positions among the nodes
@@ -31,17 +33,25 @@ func TestMessagesGoAroundABrokenPair(t *testing.T) {
 					return nodes
 				}
 				c.runWithCable(pick(layout.first), pick(layout.second)).limit(limits[0], limits[1])
-				for _, from := range c.nodes {
-					for _, to := range c.nodes {
-						from.Send(to.id, &replica.Message{Index: 1, Context: make([]byte, 30_000)})
+				var sentAt time.Time
+				eventually(t, "all arrive", func() (all bool) {
+					all = true
+					due := sentAt.IsZero() || time.Since(sentAt) > repeatAfter
+					for _, from := range c.nodes {
+						for _, to := range c.nodes {
+							missing := from != to && !to.has(from, 1)
+							if missing && due {
+								from.Send(to.id, &replica.Message{Index: 1, Context: make([]byte, 30_000)})
+								sentAt = time.Now()
+							}
+							all = all && !missing
+						}
+						if due {
+							from.Flush()
+						}
 					}
-					from.Flush()
-				}
-				for _, from := range c.nodes {
-					for _, to := range c.nodes {
-						eventually(t, "all arrive", func() bool { return from == to || to.has(from, 1) })
-					}
-				}
+					return all
+				})
 			})
 		}
 	}
