@@ -1,6 +1,6 @@
 # Bug 1192: at cluster version 1, restored voters lose a write though witnesses run
 
-State: open
+State: fixed
 
 Found by: a test of the core from outside
 
@@ -30,10 +30,7 @@ That one refuses a frame with an unknown message, and a store with an unknown ke
 But a witness that was away for longer was passed over, and a confirmed write was lost as before (`TestRestoredVotersWaitForASilentProxyThatMayKnowBetter`).
 And it ran only with the simulator's check of formats off, which otherwise stops it at the first pong with marks. So it still needs the links and the file below, and was not kept.
 
-**What no design can mend** is a write that only proxies of the first release knew of outside its shelf. They remember nothing, so the restored voters see just what they would after a power cut.
+**Fix.** [A proxy knows that its files are copies](a-copy-knows.md), which takes no witness and no new format. Until the version is raised, a folder on a new mount counts as one too, since it may be a snapshot.
+That is the first attempt with a better input: a restart of the processes, and an upgrade that stops them all, still need nobody. Only a reboot of most voters takes `confirm-disk`.
 
-**What is left to try.**
-- Marks on links of their own between later builds, and in a file apart from the log. That would mend the first row, at the price of the third or of absent witnesses.
-- Raise the version to 2 once every proxy can follow. That breaks the promise that it rises only on command.
-
-**Test.** `TestAShelfWhoseDisksAllWentBackStopsAtVersion1` is expected to fail.
+**Test.** `TestAShelfWhoseDisksAllWentBackStopsAtVersion1`, and `TestAPowerCutBeforeTheVersionIsRaisedTakesConfirmedDisks`.

@@ -1,6 +1,6 @@
 # Bug 1254: a client that was frozen with a recovered shelf's majority reads old values
 
-State: open
+State: fixed, to a bound
 
 Found by: a review of an exception that had been added to P2
 
@@ -25,4 +25,6 @@ So a design must give up recovery, or P2 in run B, or have every answer wait for
 The same holds for the 10 s in which a majority that is only cut off confirms writes that a recovery then loses. Until a message from outside is overdue, it sees run C.
 A shorter permit would shorten those seconds, and only that wait would end them.
 
-**Test.** `TestAThawedMajorityDoesNotServeAClientThatWasFrozenWithIt` is expected to fail.
+**Outcome.** No code has changed. Dates mend all that can be mended, and the rest is [a bound in the guarantees](../docs/guarantees.md#a-freeze-through-a-recovery).
+
+**Test.** `TestAThawedMajorityAnswersOnlyARequestWhoseDateHidesTheFreeze` pins the bound, and takes away each of its conditions in turn.

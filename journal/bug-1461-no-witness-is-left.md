@@ -1,10 +1,12 @@
 # Bug 1461: restored voters lose a write silently if no witness is left
 
-State: open
+State: fixed, to a bound
 
 Found by: a reading of [the bound on old disks](the-bounds.md)
 
 **How it shows.** Most voters of a shelf are restored from copies. They resume without a confirmed write, in one of the ways below.
+
+**Fix.** [A proxy knows that its files are copies](a-copy-knows.md), and voters that are mostly on copies stop. All that follows is about snapshots of whole disks, and is [the bound](../docs/guarantees.md#old-disks).
 
 ## What no design can mend
 **All who knew went back too,** or were wiped or removed. A write that is under a few seconds old has one witness outside its shelf. More would only raise the number of disks that it takes.
@@ -46,4 +48,4 @@ That brought back [bug 1520](bug-1520-many-elections-pass-for-a-loss.md): a soun
 
 **A keeper of a feed has only its own replica's commits witnessed** ([bug 1860](bug-1860-a-feed-shows-a-write-without-a-witness.md)). By the code, it may have later records for a moment after a restart or a repair.
 
-**Test.** `TestAShelfStopsThoughAllWhoKnewOfAWriteWentBack` is expected to fail.
+**Test.** `TestAWriteIsLostOnlyWithSnapshotsAndNoWitness` pins the bound, and takes away each of its conditions in turn. `TestRealProxiesThatAreAllOnCopiedFilesStop` has real proxies.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/halden-market/fletch/internal/shell/provenance"
 )
 
 // Wipe kills the proxy and erases its data folder. Start brings it back empty.
@@ -46,9 +48,17 @@ func (p *Process) hasRunningThread() bool {
 	})
 }
 
-// RollBack kills the proxy and puts back what CopyData kept. Start brings it
-// back with that old disk.
+// RollBack kills the proxy and puts back what CopyData kept. Start brings it back with that old disk.
+// It finds no sign of the copy, as after a snapshot of a whole disk.
 func (p *Process) RollBack() error {
+	if err := p.RestoreFiles(); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(p.Data, provenance.NoteFile))
+}
+
+// RestoreFiles is RollBack by a tool that copies files, which the proxy can tell from its own.
+func (p *Process) RestoreFiles() error {
 	if _, err := os.Stat(p.copyPath()); err != nil {
 		return fmt.Errorf("%s has no copy to go back to: %w", p.Name, err)
 	}

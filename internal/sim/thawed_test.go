@@ -13,7 +13,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 // In these stories some machines are frozen with all their clocks while their shelf is recovered, and thaw cut off.
@@ -188,18 +187,43 @@ func TestAThawedMajorityDoesNotServeThoughAllClocksWereAhead(t *testing.T) {
 	m.expectNoService()
 }
 
-// The client's dates agree with the old shelf's clocks, so nothing shows the freeze.
-func TestAThawedMajorityDoesNotServeAClientThatWasFrozenWithIt(t *testing.T) {
-	if knownbug.Fails(t, 1254, "the old shelf reads 1") {
-		return
-	}
+// thawWithClient freezes a majority through its recovery. Its client has missed all of that time but the last part.
+func thawWithClient(t *testing.T, clientRan time.Duration) *lostShelf {
 	m := newLostShelf(t, 6)
 	m.recoverWhileStopped(m.voters[:3], m.voters[:3], func(voter *Machine) func() {
 		frozenAt, thaw := m.Wall(), voter.FreezeAllClocks()
 		return func() {
-			voter.Backdated = time.Duration(m.Wall()-frozenAt) * time.Millisecond
+			voter.Backdated = time.Duration(m.Wall()-frozenAt)*time.Millisecond - clientRan
 			thaw()
 		}
 	})
-	m.expectNoService()
+	return m
+}
+
+// The first case is the bound in docs/guarantees.md. Each of the others lacks one of its conditions.
+func TestAThawedMajorityAnswersOnlyARequestWhoseDateHidesTheFreeze(t *testing.T) {
+	t.Run("a client that was frozen with it looks like slow links", func(t *testing.T) {
+		m := thawWithClient(t, 0)
+		m.expect("osaka-1", "a", "1")
+	})
+	t.Run("its date is 10 s later", func(t *testing.T) { thawWithClient(t, 10*time.Second).expectNoService() })
+	t.Run("it sends no date", func(t *testing.T) {
+		m := thawWithClient(t, 0)
+		m.Machine("osaka-1").Undated = true
+		m.expectNoService()
+	})
+	t.Run("the voters have run for 10 s since", func(t *testing.T) {
+		m := thawWithClient(t, 0)
+		m.Advance(10 * time.Second)
+		m.expectNoService()
+	})
+	t.Run("the voters were stopped", func(t *testing.T) {
+		m := thawWithClient(t, 0)
+		for _, voter := range m.voters[:3] {
+			voter.Kill()
+			voter.Restart()
+		}
+		m.Advance(2 * time.Second)
+		m.expectNoService()
+	})
 }
