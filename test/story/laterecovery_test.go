@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -123,4 +124,27 @@ func TestAShelfCanBeRecoveredThoughEachVersionOfTheAtlasTakesSeconds(t *testing.
 			t.Fatal(result.Detail)
 		}
 	})
+}
+
+func TestVotersWithSlowDisksElectALeaderInAFewTerms(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := story.Seeded(t, seed, format.Newest, 5, 1)
+		term := func() (term uint64) {
+			for _, m := range running(s) {
+				if r := m.Core().Stats().Groups[0]; r.ID == 0 && r.Leader == m.ID() {
+					term = r.Last.Term
+				}
+			}
+			return term
+		}
+		before := term()
+		for _, m := range s.Machines() {
+			m.SetDiskDelay(3200 * time.Millisecond)
+		}
+		s.MachineOf(s.Machines()[0].Core().Stats().Groups[0].Leader).Kill()
+		if !s.Until(5*time.Minute, func() bool { return term() > before }) || term() > before+4 {
+			t.Errorf("with seed %d, term %d is followed by %d", seed, before, term())
+		}
+	}
 }
