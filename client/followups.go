@@ -140,7 +140,7 @@ type DroppedFollowUps struct {
 }
 
 // DropFollowUps removes all follow-ups of a state for good, or with a target those for one procedure or endpoint.
-// It stops when the request's time is up: call it again while it names unfinished shelves.
+// It stops when the request's time is up: call it again while it names unfinished shelves. At cluster version 2 it always names all.
 func (c *Client) DropFollowUps(ctx context.Context, state FollowUpState, target string) (DroppedFollowUps, error) {
 	query := url.Values{"state": {string(state)}}
 	if target != "" {

@@ -1,6 +1,6 @@
 # Bug 1932: at cluster version 2, `follow-ups drop --all` misses the timers of moving objects
 
-State: open
+State: fixed
 
 Found by: a test of the fix of [bug 1871](bug-1871-a-bulk-drop-misses-moving-timers.md) from outside
 
@@ -8,7 +8,9 @@ Found by: a test of the fix of [bug 1871](bug-1871-a-bulk-drop-misses-moving-tim
 
 **Cause.** That of bug 1871. Its fix needs fields of format 3.
 
-**Why it is open.** Format 2 is frozen. Its step that drops a follow-up has no condition, so a chase would take one that has been retried or has failed since, which nobody chose. Its response cannot say that one was missed either.
+**Why it cannot take them all.** Format 2 is frozen. Its step that drops a follow-up has no condition, so a chase would take one that has been retried or has failed since, which nobody chose. Its response cannot say that one was missed either.
 A shelf could withhold its answer once a chosen one has left, but no drop would then succeed in a busy cluster. And a holder that runs 4fe11fcb would do neither.
 
-**Test.** `TestABulkDropAtVersion2TakesOneThatMovesMeanwhile` is expected to fail.
+**Fix.** The drop claims only what it can prove. Below version 3 it does its work, and calls every shelf unfinished. The command then ends with 1, and advises `raise-version`.
+
+**Test.** `TestABulkDropAtVersion2DoesNotClaimOneThatMovesMeanwhile`, and `TestABulkDropAtVersion2AdvisesRaisingIt` for the command.

@@ -120,6 +120,19 @@ func TestARefusedRecoverySaysWhichShelvesItHasGivenUp(t *testing.T) {
 	expectRun(t, "", []string{"recover", "7", "8", "--accept-data-loss", "--url", server.URL}, 1, "cannot be fenced", "shelves [7] have been given up")
 }
 
+func TestABulkDropAtVersion2AdvisesRaisingIt(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete {
+			_, _ = w.Write([]byte(`{"dropped":0,"unfinished":[1,2,3]}`))
+			return
+		}
+		_ = json.NewEncoder(w).Encode(client.Status{Complete: true, ClusterVersion: 2})
+	}))
+	defer server.Close()
+	t.Setenv("FLETCH_TOKEN", "t")
+	expectRun(t, "", []string{"follow-ups", "drop", "--all", "--url", server.URL}, 1, "may be left", "fletch raise-version")
+}
+
 func TestAWordForOneShelfGivesUpNoSurvivorOfAnother(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {

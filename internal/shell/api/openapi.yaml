@@ -643,7 +643,7 @@ paths:
                 required: [dropped, unfinished]
                 properties:
                   dropped: {type: integer, description: It may be too low after a failover.}
-                  unfinished: {type: array, items: {type: integer}, description: The shelves that may have more.}
+                  unfinished: {type: array, items: {type: integer}, description: The shelves that may have more. At cluster version 2 that is all of them.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/follow-ups/{id}:
     get:
