@@ -17,4 +17,4 @@ At version 3, unsure voters could compare lanes with every leader. That would ru
 
 **What avoids it.** At version 3, stop all restored proxies, and put all newer disks back before any starts. At version 2, only starting proxies empty does, and not on copies.
 
-**Test.** Both cases of `TestANewerDiskLeavesOneCopyWhereNoVoterHasWaitedForIt` are expected to fail.
+**Test.** The second case of `TestANewerDiskLeavesOneCopyWhereNoVoterHasWaitedForIt` is expected to fail. The first is mended, since [below version 4 a restored disk counts as a copy](a-copy-knows.md).
