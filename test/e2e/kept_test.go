@@ -115,7 +115,7 @@ func (h *heir) start(t *testing.T, options dev.Options) {
 
 func (h *heir) unpack(t *testing.T) (dir string) {
 	dir = folder(t)
-	tree(".").must(t, "tar", "-xzf", filepath.Join(h.dir, foldersFile), "-C", dir)
+	tree(".").must(t, "tar", "-xzmf", filepath.Join(h.dir, foldersFile), "-C", dir) // with their old times they would count as copies
 	return dir
 }
 

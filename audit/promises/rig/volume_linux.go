@@ -28,7 +28,7 @@ func (p *Proxy) MoveToVolume() (*Volume, error) {
 	}
 	old := p.Data
 	p.Data = filepath.Join(v.dir, "data")
-	return v, errors.Join(tool("cp", "-a", old, p.Data), tool("sync", "-f", p.Data))
+	return v, errors.Join(tool("cp", "-a", old, p.Data), p.hideCopy(), tool("sync", "-f", p.Data))
 }
 
 func (v *Volume) mount() error { return tool("mount", "-o", "loop", v.image, v.dir) }
