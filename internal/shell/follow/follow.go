@@ -1,7 +1,7 @@
 // Package follow is the work of `fletch feed follow`: it copies a change feed to JSON lines or to a table in PostgreSQL.
 //
 // It promises that a follower which is killed at any moment goes on from what its destination
-// has, and that it passes a gap only as it has been told to.
+// has, that its cursor passes only what is where it was told to put it, and that it passes a gap only as it has been told to.
 package follow
 
 import (
@@ -87,6 +87,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		case IsGap(err) && f.OnGap == Resnapshot:
 			f.Note("%v; taking a new snapshot", err)
 			fresh = true
+		case errors.Is(err, ErrIncomplete) && f.OnGap == Continue: // Resume tells of it again
 		case !f.waitsOut(ctx, err):
 			return err
 		}
