@@ -16,6 +16,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
@@ -148,6 +149,9 @@ and are also in ca.pem in every data folder, and at /ca.pem on every proxy.`,
 		}
 		if len(args) == 0 {
 			return out.line(all, "%s", strings.TrimSpace(all.TrustFile()))
+		}
+		if err := place.Local("the file", args[0]); err != nil {
+			return err
 		}
 		// Clients may be reading the file.
 		if err := os.WriteFile(args[0]+".new", []byte(all.TrustFile()), 0o644); err != nil {

@@ -65,10 +65,11 @@ for one uncompressed copy in its temporary folder. See docs/backup.md.`,
 
 // openDestination finds where a new backup goes.
 func openDestination(location string) (backup.Store, error) {
-	if backup.NamesImport(location) {
+	dest, err := backup.Open(location)
+	if err == nil && backup.NamesImport(location) {
 		return nil, fmt.Errorf("%s would be taken for a file to import; a backup is a folder, so give it another name", location)
 	}
-	return backup.Open(location)
+	return dest, err
 }
 
 // backupSummary is a manifest without its setup, which may have secrets.

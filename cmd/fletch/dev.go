@@ -20,6 +20,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/shell/place"
 )
 
 func init() { commands = append(commands, newDev) }
@@ -61,6 +62,9 @@ its addresses, and the command that starts each proxy again.`,
 }
 
 func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budget.Budget, traffic bool) (err error) {
+	if err := place.Local("--dir", options.Dir); err != nil {
+		return err
+	}
 	if memory == 0 {
 		if memory, err = defaultMemory(max(options.Regions*options.Proxies, 1)); err != nil {
 			return err

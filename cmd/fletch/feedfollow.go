@@ -13,6 +13,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/shell/follow"
+	"github.com/halden-market/fletch/internal/shell/place"
 )
 
 // following has the flags of fletch feed follow.
@@ -91,10 +92,15 @@ func (f *following) check() error {
 		return fmt.Errorf("--on-gap is stop, snapshot or continue, and not %q", f.OnGap)
 	case f.toTable() && (f.cursorFile != "" || f.Read.PreviousValues):
 		return errors.New("--cursor-file and --previous-values are for lines, and not for a table")
-	case !f.toTable() && (f.table != "" || strings.Contains(f.to, "://")):
-		return errors.New("--to is a file, or for a table a URL that starts with postgres://")
+	case f.toTable():
+		return nil
+	case f.table != "":
+		return errors.New("--table needs --to with a URL that starts with postgres://")
 	}
-	return nil
+	if err := place.Local("--to", f.to); err != nil && f.to != "-" {
+		return hinted(err, "a table takes a URL like postgres://USER@HOST/DATABASE")
+	}
+	return place.Local("--cursor-file", f.cursorFile)
 }
 
 func (f *following) destination(cmd *cobra.Command, feed client.Feed) (follow.Destination, error) {

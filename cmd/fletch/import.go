@@ -11,6 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/shell/importer"
+	"github.com/halden-market/fletch/internal/shell/place"
 )
 
 func init() { commands = append(commands, newImport) }
@@ -38,7 +39,7 @@ is {"key": ..., "value": ...}. The cells of CSV are text, unless --type says oth
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		im.Path = args[0]
-		switch err := im.Check(); {
+		switch err := cmp.Or(im.Check(), place.Local("--progress-file", im.StateFile), place.Existing("the file", im.Path)); {
 		case err != nil:
 			return err
 		case im.Parallel < 1 || im.Parallel > 4096 || im.Rate < 0:

@@ -16,6 +16,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
@@ -77,6 +78,9 @@ confirm-disk. The cluster takes writes as soon as it has proxies in three region
 func initCluster(config *server.Config, settings atlas.Settings, joinFor time.Duration) (*initResult, error) {
 	if joinFor <= 0 {
 		return nil, fmt.Errorf("--join-token-ttl must be positive, not %v", joinFor)
+	}
+	if err := place.Local("--data", config.Dir); err != nil {
+		return nil, err
 	}
 	who, err := config.JoinRequest()
 	if err != nil {

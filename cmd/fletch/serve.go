@@ -15,6 +15,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/shell/erasure"
 	"github.com/halden-market/fletch/internal/shell/pki"
+	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
 	"github.com/halden-market/fletch/internal/shell/server"
@@ -105,6 +106,9 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 		return errors.New("--erase-within is at least 1m")
 	}
 	if err := fillFlags(flags, flags); err != nil {
+		return err
+	}
+	if err := place.Existing("--data", o.Dir); err != nil {
 		return err
 	}
 	o.JoinToken = plaintext.Trim(o.JoinToken)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/testrunner"
 )
 
@@ -62,6 +63,9 @@ with 1 if a test fails, or if there is none. docs/testing.md has more.`,
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if cmd.Flags().Changed("seed") && !cmd.Flags().Changed("seeds") {
 			f.Seeds = 1
+		}
+		if err := place.Local("--junit", f.junit); err != nil {
+			return err
 		}
 		if len(paths) == 0 {
 			paths = []string{"."}

@@ -25,6 +25,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
@@ -90,8 +91,11 @@ func NamesImport(location string) bool {
 
 // isImport tells one file of JSON lines from a backup, which is a folder. S3 has only the name to go by.
 func isImport(location string) (bool, error) {
-	if strings.Contains(location, "://") {
+	if strings.HasPrefix(location, "s3://") {
 		return NamesImport(location), nil
+	}
+	if err := place.Existing("the source", location); err != nil {
+		return false, fmt.Errorf("%w. S3 is like s3://BUCKET/PREFIX", err)
 	}
 	info, err := os.Stat(cmp.Or(location, "."))
 	switch {

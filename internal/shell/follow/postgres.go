@@ -47,13 +47,17 @@ type Table struct {
 // A name leaves room for the longest suffix within PostgreSQL's 63 bytes.
 var tableName = regexp.MustCompile(`^([a-z_][a-z0-9_]{0,62}\.)?[a-z_][a-z0-9_]{0,49}$`)
 
+var mayHavePassword = regexp.MustCompile(`(?is)//.*:.*@|password`)
+
 // ToPostgres connects when it is first used. Source is as for ToPipe, and keep is the feed's.
 func ToPostgres(url, table, source string, keep time.Duration) (*Table, error) {
 	if !tableName.MatchString(table) {
 		return nil, fmt.Errorf("a table's name has up to 50 of a-z 0-9 _, perhaps after a schema and a dot, unlike %q", table)
 	}
 	config, err := pgx.ParseConfig(url)
-	if err != nil {
+	if err != nil && mayHavePassword.MatchString(url) { // pgx hides only one that is well formed, and before the host
+		return nil, errors.New("PostgreSQL's URL cannot be used, and is not shown since it has a password. Percent-encode that, or put it in $PGPASSWORD to see what is wrong")
+	} else if err != nil {
 		return nil, err
 	}
 	config.RuntimeParams["client_encoding"] = "UTF8" // or the server would take our bytes for its own encoding
