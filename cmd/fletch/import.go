@@ -99,7 +99,9 @@ func printRows(cmd *cobra.Command, im *importer.Import) error {
 	out, bad := bufio.NewWriter(cmd.OutOrStdout()), 0
 	err := im.Each(func(row importer.Row) (err error) {
 		if row.Problem != nil {
-			bad++
+			if !row.Skipped {
+				bad++
+			}
 			im.Report(row)
 		} else {
 			_, err = fmt.Fprintf(out, "{\"key\":%q,\"value\":%s}\n", row.Key, row.Value)

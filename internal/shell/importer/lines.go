@@ -64,12 +64,6 @@ func (s *Source) parseLine(line []byte) (key string, value []byte, err error) {
 		return "", nil, err
 	}
 	_ = compact.Compact() // it has just been parsed
-	key, err = s.keyOf(func(name string) (text string) {
-		if fields[name].Kind() == '0' {
-			return string(fields[name])
-		}
-		_ = json.Unmarshal(fields[name], &text) // any other kind leaves it empty
-		return text
-	})
+	key, err = s.keyOf(func(name string) jsontext.Value { return fields[name] })
 	return key, compact, err
 }

@@ -1,6 +1,6 @@
 // Package importer is the work of `fletch import`: it writes the rows of a file into a cluster that is serving.
 //
-// It promises that it has checked the whole file before it writes anything, that it names the line of each bad row, that
+// It promises that it has checked the whole file before it writes anything, that it names each line that it leaves out, that
 // it never guesses at a number or a date that could be read in two ways, and that it replaces an object only if told to.
 package importer
 
@@ -13,17 +13,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
-	"github.com/halden-market/fletch/internal/shell/plaintext"
 )
 
 // Source is a file, and how to read it.
@@ -44,6 +38,8 @@ type Row struct {
 	Key     string
 	Value   []byte
 	Problem error
+	// Skipped says that the line is no row, such as a title. The Problem says what it is, and stops nothing.
+	Skipped bool
 }
 
 var errEncoding = errors.New("this is not UTF-8: save the file so, or say what it is, like --encoding windows-1252")
@@ -62,7 +58,7 @@ func (s *Source) Each(do func(Row) error) error {
 	lines := map[string]int{}
 	empty := true
 	err = read(bufio.NewReaderSize(text, headBytes), func(row Row) error {
-		empty = false
+		empty = empty && row.Skipped
 		if s.Encoding != "" && bytes.ContainsRune(row.Value, utf8.RuneError) { // the decoders' only sign of bad bytes
 			row.Problem = fmt.Errorf("this is not %s, or has the character U+FFFD: name another --encoding, or none for UTF-8", s.Encoding)
 		}
@@ -87,13 +83,8 @@ func (s *Source) open(file io.Reader) (text io.Reader, read func(*bufio.Reader, 
 			return nil, nil, err
 		}
 	}
-	text = plaintext.NewReader(file)
-	if s.Encoding != "" {
-		encoding, err := htmlindex.Get(s.Encoding)
-		if err != nil {
-			return nil, nil, fmt.Errorf("%q is no known encoding", s.Encoding)
-		}
-		text = plaintext.NewReader(transform.NewReader(file, unicode.BOMOverride(encoding.NewDecoder())))
+	if text, err = s.decoded(file); err != nil {
+		return nil, nil, err
 	}
 	format := s.Format
 	if format == "" {
@@ -120,26 +111,4 @@ func check(row Row, earlier int) error {
 		return fmt.Errorf("%s has %d bytes, and a value at most %d", row.Key, len(row.Value), object.MaxValueBytes)
 	}
 	return jsonl.CheckDepth(row.Value)
-}
-
-var placeholder = regexp.MustCompile(`\{[^{}]+\}`)
-
-// keyFields lists the names in the key's pattern.
-func (s *Source) keyFields() (names []string) {
-	for _, found := range placeholder.FindAllString(s.Key, -1) {
-		names = append(names, strings.Trim(found, "{}"))
-	}
-	return names
-}
-
-// keyOf fills in the key's pattern.
-func (s *Source) keyOf(field func(name string) string) (key string, err error) {
-	key = placeholder.ReplaceAllStringFunc(s.Key, func(found string) string {
-		text := field(strings.Trim(found, "{}"))
-		if text == "" {
-			err = fmt.Errorf("the key needs %s, which is missing or empty", found)
-		}
-		return text
-	})
-	return key, err
 }

@@ -10,11 +10,13 @@ import (
 	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
 )
 
-// describe has a line for each row, and one for an error.
+// describe has a line for each row that is not skipped, and one for an error.
 func describe(s Source) string {
 	var all strings.Builder
 	err := s.Each(func(row Row) error {
-		if row.Problem != nil {
+		if row.Skipped {
+			return nil
+		} else if row.Problem != nil {
 			fmt.Fprintf(&all, "line %d: %v\n", row.Line, row.Problem)
 		} else {
 			fmt.Fprintf(&all, "%s %s\n", row.Key, row.Value)
@@ -161,5 +163,95 @@ func TestWhatWouldBeMisreadIsNamed(t *testing.T) {
 		if got := describe(s); !strings.HasPrefix(got, want) {
 			t.Errorf("%q gives\n%s", text, got)
 		}
+	}
+}
+
+func describeFile(t *testing.T, s Source, text string) string {
+	s.Path = filepath.Join(t.TempDir(), s.Path)
+	if err := os.WriteFile(s.Path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return describe(s)
+}
+
+// Each line that has anything must give an object, or be named.
+func TestNoLineIsLeftOutWithoutAWord(t *testing.T) {
+	for text, want := range map[string]string{
+		"id\nDE\nID\nI-D\nFR":                         "DE;ID;I-D;FR",
+		"id,\nDE,\nID,":                               "DE;ID",
+		"id\nDE\nid\nFR":                              "DE;skipped 3;FR",
+		"DE\nID\nFR":                                  "skipped 1;FR",
+		"\n\nid,name\nDE,a\n\n,\nID,Name\nFR,b":       "DE;skipped 7;FR",
+		"code,name\nDE,a\nid,name\nFR,b":              "skipped 1;skipped 2;FR",
+		"| id | name |\n|:---|---:|\n| DE | a |":      "skipped 2;DE",
+		"id,n\n====,==\n-,-\nDE,-":                    "skipped 2;skipped 3;DE",
+		"id,name\nSum,Anna\nSuma,Bo":                  "Sum;Suma",
+		"id,n\nDE,1\nSum,1\nGesamt,1\nSub-total:,all": "DE;line 3;line 4;line 5",
+		"name,id\na,1\n合計,1 250":                      "1;line 3",
+	} {
+		s := Source{Path: filepath.Join(t.TempDir(), "rows.csv"), Key: "{id}"}
+		if err := os.WriteFile(s.Path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var got []string
+		err := s.Each(func(row Row) error {
+			switch {
+			case row.Skipped:
+				got = append(got, fmt.Sprint("skipped ", row.Line))
+			case row.Problem != nil:
+				got = append(got, fmt.Sprint("line ", row.Line))
+			default:
+				got = append(got, row.Key)
+			}
+			return nil
+		})
+		if err != nil || strings.Join(got, ";") != want {
+			t.Errorf("%q gives %q: %v", text, got, err)
+		}
+	}
+}
+
+func TestANumberMakesOneKeyHoweverItIsSpelt(t *testing.T) {
+	const rounded = "may have lost digits"
+	for number, want := range map[string]string{
+		"7": "k/7 ", "7.0": "k/7 ", "7.00": "k/7 ", "7e0": "k/7 ", "0.7E+1": "k/7 ", "700e-2": "k/7 ", "-7.0": "k/-7 ", "-0": "k/0 ", "-0.0": "k/0 ",
+		"70": "k/70 ", "70.0": "k/70 ", "7.50": "k/7.5 ", "7e-3": "k/0.007 ", "12345678901234567890": "k/12345678901234567890 ",
+		"1.23457E+11": rounded, "1e3": rounded, "9007199254740992.0": rounded, "1.234567890123456789e18": rounded, "1e99999999999999999999": rounded,
+	} {
+		lines := describeFile(t, Source{Path: "a.jsonl", Key: "k/{id}"}, `{"id": `+number+"}")
+		table := describeFile(t, Source{Path: "a.csv", Key: "k/{id}", Cells: Cells{Types: map[string]string{"id": "number"}}}, "id\n"+number)
+		if !strings.Contains(lines, want) || !strings.Contains(table, want) {
+			t.Errorf("%s gives %s and %s", number, lines, table)
+		}
+	}
+	for _, c := range []struct{ kind, cell, want string }{
+		{"", "7.0", "--type id=number"}, {"", "1.2E11", "--type id=number"}, {"text", "7.0", "k/7.0 "}, {"", "1.10", "k/1.10 "}, {"", "007", "k/007 "}, {"", "1e3", "k/1e3 "},
+	} {
+		s := Source{Path: "a.csv", Key: "k/{id}", Cells: Cells{Types: map[string]string{"id": c.kind}}}
+		if got := describeFile(t, s, "id\n"+c.cell); !strings.Contains(got, c.want) {
+			t.Errorf("%v gives %s", c, got)
+		}
+	}
+}
+
+func TestUTF8IsNotReadAsAnotherEncoding(t *testing.T) {
+	far := strings.Repeat("\n", 2*headBytes)
+	for _, c := range []struct{ encoding, rows, want string }{
+		{"windows-1252", "1,Zoë", "line 2 is UTF-8"},
+		{"latin1", "1,Zo\xeb\n2,José\n", "line 3 is UTF-8"},
+		{"windows-1251", "1,a" + far + "2,Иван\n3,b\n", fmt.Sprintf("line %d is UTF-8", 2*headBytes+2)},
+		{"shift_jis", "1,a\n2,Zoë\n3,b", "line 3 is UTF-8"},
+		{"shift_jis", "1,\x93\x8c\n2,山田太郎", "line 3 is UTF-8"},
+		{"gbk", "1,\xd5\xc5\n2,\xc2\xac", `"name":"卢"`}, // which is valid UTF-8 by chance
+		{"windows-1252", "1,Zo\xeb\n2,a", `"name":"Zoë"`},
+		{"utf8", "1,Zoë", `"name":"Zoë"`},
+	} {
+		got := describeFile(t, Source{Path: "a.csv", Key: "{id}", Encoding: c.encoding}, "id,name\n"+c.rows)
+		if !strings.Contains(got, c.want) || strings.Contains(got, "is UTF-8") != strings.Contains(c.want, "is UTF-8") {
+			t.Errorf("%.30q in %s gives %s", c.rows, c.encoding, got)
+		}
+	}
+	if got := describeFile(t, Source{Path: "a.jsonl", Encoding: "latin1"}, `{"key":"a","value":"Zoë"}`); !strings.Contains(got, "line 1 is UTF-8") {
+		t.Error(got)
 	}
 }

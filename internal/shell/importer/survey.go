@@ -34,6 +34,10 @@ func region(key string) string {
 }
 
 func (s *survey) add(ctx context.Context, row Row, report func(Row)) error {
+	if row.Skipped {
+		report(row)
+		return ctx.Err()
+	}
 	if s.refusals == nil {
 		s.refusals = map[string]error{"": nil}
 		s.digest.Reset()

@@ -40,46 +40,82 @@ type table struct {
 
 func (s *Source) readTable(text *bufio.Reader, do func(Row) error) error {
 	text = bufio.NewReaderSize(withNewlines(text), headBytes)
-	head, _ := text.Peek(headBytes) // a failure comes again below
+	head, err := text.Peek(headBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
 	t, err := s.findHeader(head)
 	if err != nil {
 		return err
 	}
-	for range t.headerLine - 1 { // a title need not be CSV
-		_, _ = text.ReadSlice('\n')
-	}
-	for records := newCSV(text, t.separator); ; {
-		cells, err := records.Read()
-		var row Row
-		if malformed, is := errors.AsType[*csv.ParseError](err); is {
-			row = Row{Line: malformed.StartLine, Problem: malformed.Err}
-			if malformed.Line > malformed.StartLine { // it has swallowed other rows, so it cannot be skipped
-				return fmt.Errorf("line %d: %w", malformed.StartLine+t.headerLine-1, malformed.Err)
+	for line := 1; line < t.headerLine; line++ { // a title need not be CSV
+		if title, _ := text.ReadSlice('\n'); bytes.ContainsFunc(title, isWording) {
+			if err := do(skipped(line, fmt.Sprintf("%.40q is above the header in line %d", bytes.TrimSpace(title), t.headerLine))); err != nil {
+				return err
 			}
-		} else if errors.Is(err, io.EOF) {
+		}
+	}
+	records := newCSV(text, t.separator)
+	_, _ = records.Read() // the header, which has been read before
+	for {
+		row, err := t.next(records)
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
-		} else if i := t.mergedRows(cells); i >= 0 {
-			line, _ := records.FieldPos(i)
-			return fmt.Errorf("line %d: a quote opens a cell that runs on over what look like other rows: "+
-				"if it is part of the text, double it and put quotes around its cell, or else save the file with commas", line+t.headerLine-1)
-		} else if cells = trimmed(cells); t.isFiller(cells) {
-			continue
-		} else if t.isOtherHeader(cells) {
-			line, _ := records.FieldPos(0)
-			return fmt.Errorf("line %d looks like a header, and has other columns than line %d: remove a title, or import each table by itself. "+
-				"If it is a row, rename the key's columns", line+t.headerLine-1, t.headerLine)
-		} else {
-			row.Line, _ = records.FieldPos(0)
-			row.Key, row.Value, row.Problem = t.parse(cells)
 		}
-		row.Line += t.headerLine - 1
 		if err := do(row); err != nil {
 			return err
 		}
 	}
 }
+
+func skipped(line int, why string) Row {
+	return Row{Line: line, Skipped: true, Problem: errors.New("skipped, since " + why)}
+}
+
+func isWording(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
+
+// next gives the next row that is not empty.
+func (t *table) next(records *csv.Reader) (Row, error) {
+	lineOf := func(cell int) int {
+		line, _ := records.FieldPos(cell)
+		return line + t.headerLine - 1
+	}
+	for {
+		cells, err := records.Read()
+		if malformed, is := errors.AsType[*csv.ParseError](err); is {
+			line := malformed.StartLine + t.headerLine - 1
+			if malformed.Line > malformed.StartLine { // it has swallowed other rows, so it cannot be skipped
+				return Row{}, fmt.Errorf("line %d: %w", line, malformed.Err)
+			}
+			return Row{Line: line, Problem: malformed.Err}, nil
+		} else if err != nil {
+			return Row{}, err
+		}
+		if i := t.mergedRows(cells); i >= 0 {
+			return Row{}, fmt.Errorf("line %d: a quote opens a cell that runs on over what look like other rows: "+
+				"if it is part of the text, double it and put quotes around its cell, or else save the file with commas", lineOf(i))
+		}
+		row := Row{Line: lineOf(0)}
+		switch cells = trimmed(cells); {
+		case cmp.Or(cells...) == "":
+			continue
+		case rule.MatchString(strings.Join(cells, "")):
+			return skipped(row.Line, "it has only dashes"), nil
+		case t.repeatsHeader(cells):
+			return skipped(row.Line, "it repeats the header"), nil
+		case t.isOtherHeader(cells):
+			return Row{}, fmt.Errorf("line %d looks like a header, and has other columns than line %d: remove a title, or import each table by itself. "+
+				"If it is a row, rename the key's columns", row.Line, t.headerLine)
+		}
+		row.Key, row.Value, row.Problem = t.parse(cells)
+		return row, nil
+	}
+}
+
+// rule matches the lines that Markdown and databases' terminals draw.
+var rule = regexp.MustCompile(`^[-=_+:|. ]*[-=][-=_+:|. ]*$`)
 
 // mergedRows finds a quoted cell that could as well be rows between two stray quotes, or gives -1. Spreadsheets quote
 // their cells whatever the separator, but many programs choose tabs or bars so that they need not.
@@ -167,7 +203,7 @@ func (s *Source) headerWith(head []byte, separator rune, fields []string) *table
 		for _, name := range fields {
 			keyColumns = append(keyColumns, columnNamed(cells, name))
 		}
-		if !slices.Contains(keyColumns, -1) {
+		if !slices.Contains(keyColumns, -1) && head[0] != '\n' && !bytes.HasPrefix(head, []byte("\r\n")) { // the reader passes over empty lines
 			return &table{s, separator, line, cells, slices.Clone(cells), keyColumns}
 		}
 		_, head, _ = bytes.Cut(head, []byte("\n"))
@@ -195,10 +231,12 @@ func (t *table) nameColumns(names []string) error {
 	return nil
 }
 
-// isFiller reports whether a row is empty, or is the header, which joined files and printed pages repeat.
-func (t *table) isFiller(cells []string) bool {
-	cells = withoutEmptyEnd(cells)
-	return len(cells) == 0 || slices.EqualFunc(cells, withoutEmptyEnd(t.columns), sameName)
+// repeatsHeader reports whether a row is the header, as in joined files and printed pages.
+// A single column's must be spelt alike, since "ID" is a country.
+func (t *table) repeatsHeader(cells []string) bool {
+	cells, header := withoutEmptyEnd(cells), withoutEmptyEnd(t.header)
+	named := slices.DeleteFunc(slices.Clone(header), func(name string) bool { return name == "" })
+	return slices.Equal(cells, header) || len(named) > 1 && slices.EqualFunc(cells, header, sameName)
 }
 
 func withoutEmptyEnd(cells []string) []string {
@@ -242,7 +280,21 @@ func isDatum(cell string) bool {
 // mailAddress has :40 for @, as a key must.
 var mailAddress = regexp.MustCompile(`^\S+:40\S+\.\S+$`)
 
-var totals = regexp.MustCompile(`(?i)^((sub|grand )?totals?|sum):?$`)
+var (
+	totals = regexp.MustCompile(`(?i)^((sub|grand)[ -]?)?(totals?|totale|totaal|totalt|total général|sous-total|total general|(ins)?gesamt(summe|ergebnis)?|zwischensumme|` +
+		`razem|celkem|toplam|yhteensä|итого|всего|[合小総][計计]|总计|總計|[합소총]계)\s*[:：]?$`)
+	// sums are surnames too.
+	sums = regexp.MustCompile(`(?i)^(sum|summe|summa|somme|somma|suma|soma|som|ergebnis):?$`)
+)
+
+// isTotals reports whether a row begins with a word for totals. One that may be a name counts only if no other cell is plain words.
+func isTotals(cells []string) bool {
+	first := slices.IndexFunc(cells, func(cell string) bool { return cell != "" })
+	isWords := func(cell string) bool {
+		return strings.ContainsFunc(cell, unicode.IsLetter) && !strings.ContainsFunc(cell, unicode.IsDigit)
+	}
+	return totals.MatchString(cells[first]) || sums.MatchString(cells[first]) && !slices.ContainsFunc(cells[first+1:], isWords)
+}
 
 func (t *table) parse(cells []string) (key string, value []byte, err error) {
 	for i, cell := range cells {
@@ -253,8 +305,8 @@ func (t *table) parse(cells []string) (key string, value []byte, err error) {
 			return "", nil, fmt.Errorf("column %d has %.40q, and no name in the header: is there a %q that needs quotes?", i+1, cell, t.separator)
 		}
 	}
-	if first := cmp.Or(cells...); totals.MatchString(first) {
-		return "", nil, fmt.Errorf("%q looks like a row of totals", first)
+	if isTotals(cells) {
+		return "", nil, fmt.Errorf("%q looks like a row of totals", cmp.Or(cells...))
 	}
 	value = []byte("{")
 	for i, name := range t.columns {
@@ -271,12 +323,26 @@ func (t *table) parse(cells []string) (key string, value []byte, err error) {
 		value = append(value, ',')
 	}
 	value[len(value)-1] = '}'
-	key, err = t.keyOf(func(name string) string {
-		typed, _ := t.appendCell(nil, name, cells[columnNamed(t.columns, name)]) // as above
-		if string(typed) == "null" {
-			return ""
-		}
-		return strings.Trim(string(typed), `"`)
-	})
+	key, err = t.key(cells)
 	return key, value, err
 }
+
+// key is for cells that have been parsed.
+func (t *table) key(cells []string) (string, error) {
+	for _, i := range t.keyColumns {
+		if name := t.columns[i]; t.Types[name] == "" && wholeAsFloat.MatchString(cells[i]) {
+			return "", fmt.Errorf("the key's %s is %.40q, which may stand for a whole number: say --type %[1]s=number, or --type %[1]s=text to keep it so", name, cells[i])
+		}
+	}
+	return t.keyOf(func(name string) jsontext.Value {
+		cell := cells[columnNamed(t.columns, name)]
+		typed, _ := t.appendCell(nil, name, cell)
+		if t.Types[name] == "number" && cell != "" && !bytes.ContainsAny(typed, ".eE") && floatMark.MatchString(cell) {
+			typed = append(typed, ".0"...) // which shows that it has been a float
+		}
+		return typed
+	})
+}
+
+// floatMark is the end of a whole number that has been a float. Three zeros may be a group of thousands.
+var floatMark = regexp.MustCompile(`[.,]00?$`)
