@@ -346,7 +346,9 @@ func (w *watch) take(e Event) {
 		key.doubted = false
 		w.patience = firstPatience
 	case Changed:
-		key.value = append(key.value[:0], e.Value...)
+		// A new stream begins with the present state, which may be no news. It may also come from another cluster, where the same version has another value.
+		news := !key.known || key.version != e.Version || !bytes.Equal(key.value, e.Value)
+		key.known, key.version, key.value = true, e.Version, append(key.value[:0], e.Value...)
 		if !key.stated { // a new stream would begin with the same keys again, and might never get to the last
 			key.stated = true
 			w.leaveAt = time.Time{}
@@ -355,9 +357,7 @@ func (w *watch) take(e Event) {
 				clear(w.losses)
 			}
 		}
-		if !key.known || key.version != e.Version { // a new stream begins with the present state
-			key.known = true
-			key.version = e.Version
+		if news {
 			w.tell(e)
 		}
 	default:

@@ -62,6 +62,7 @@ func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
 		want    string
 	}{
 		"when the stream ends":     {[]http.HandlerFunc{ends(object(1)), sends(object(1)+object(2), "")}, "1 stale live 2"},
+		"also in another cluster":  {[]http.HandlerFunc{ends(object(1)), sends(strings.Replace(object(1), ":1}", ":250}", 1), "")}, "1 stale 250 live"},
 		"when it ends in an event": {[]http.HandlerFunc{ends(object(1) + object(9)[:30]), sends(object(2), "")}, "1 stale 2 live"},
 		"when it is silent":        {[]http.HandlerFunc{sends(object(1), ""), sends(object(2), "")}, "1 stale 2 live"},
 		"when a key stays stale":   {[]http.HandlerFunc{cutOff, sends(object(2), "")}, "1 stale 2 live"},

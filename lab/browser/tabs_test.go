@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/debugger"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"golang.org/x/sync/errgroup"
@@ -228,4 +229,42 @@ func TestTenTabsEachWatchAStadiumAndBuy(t *testing.T) {
 	if len(tabs) < tabCount/2 {
 		t.Errorf("%d tabs had connections", len(carriers))
 	}
+}
+
+// Chromium drops what is broadcast to a tab that is paused in the debugger.
+func TestATabThatMissesMessagesCatchesUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
+	t.Parallel()
+	findBrowser(t)
+	s := openStadium(t)
+	browser := openTab(t, "about:blank")
+	var tabs []*tab
+	for i := range 3 {
+		tabs = append(tabs, browser.beside(fmt.Sprint(s.url, "/?", stadiumBlocks+i)))
+		tabs[i].await("window.live?.()")
+	}
+	s.changing(func() []*tab { return tabs })
+	follower := tabs[slices.IndexFunc(tabs, func(b *tab) bool { return !b.carries() })]
+	follower.await("(setInterval(() => { if (window.halt) { halt = false; debugger; } }, 10), true)")
+	_, err := chromedp.Call(follower.ctx, debugger.Enable, debugger.EnableParams{})
+	check(t, err)
+	pauses := chromedp.Events(follower.ctx, debugger.Paused)
+	follower.await("window.halt = true")
+	for _, err := range pauses {
+		check(t, err)
+		break
+	}
+	block := shop.BlockKey(0, 7, "osaka")
+	_, err = s.office.Put(t.Context(), block, json.RawMessage(shop.NewBlock(0, 7, 1)))
+	check(t, err)
+	for _, b := range tabs {
+		if b != follower {
+			b.await(fmt.Sprintf("values[%q].seats == 1", block))
+		}
+	}
+	_, err = chromedp.Call(follower.ctx, debugger.Resume, debugger.ResumeParams{})
+	check(t, err)
+	s.changing(func() []*tab { return tabs })
 }

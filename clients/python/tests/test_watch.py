@@ -37,6 +37,10 @@ class Watches(Case):
         broken = self.proxy(stream(state(1), b'event: object\ndata: {"key": "k", "version": 2}\n'))
         self.expect([broken, self.proxy(stream(state(1), state(3)))], seen(1), STALE, LIVE, seen(3))
 
+    def test_another_cluster_may_have_another_value_at_the_same_version(self) -> None:
+        other = self.proxy(stream(("object", {"key": "k", "version": 1, "value": True})))
+        self.expect([self.proxy(stream(state(1))), other], seen(1), STALE, Event("object", "k", 1, True), LIVE)
+
     def test_it_applies_a_change_and_starts_a_new_stream_if_one_does_not_fit(self):
         for misfit in b"PQQPR", b"PQQ~R7", b"QQP", b"PQ!":
             changes = [b"event: changes\ndata: %s\n\n" % data for data in (b"PQQPR2", misfit)]

@@ -35,7 +35,7 @@ export interface Watcher {
 export async function sharedSource(url: string, token: string, open: Open, watcher: Watcher, signal: AbortSignal): Promise<Source> {
   if (!hasLocks) return ownSource(open, watcher.keys, signal);
   try {
-    const prefix = `fletch-watch-1 ${url} ${await bearer(token)}`;
+    const prefix = `fletch-watch-2 ${url} ${await bearer(token)}`; // tabs that pass other messages have another number
     await ticketsOf(prefix);
     const pieces = share(prefix, givingWay(url, open), watcher, signal);
     return async () => (await pieces.next()).value;

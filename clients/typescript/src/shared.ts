@@ -26,11 +26,11 @@ export function keysOf(tickets: { keys: string[] }[]): string[] {
   return [...new Set(tickets.flatMap((ticket) => ticket.keys))];
 }
 
-/** A stream has the ID of its carrier's ticket. */
+/** A stream has the ID of its carrier's ticket. Its bytes are numbered from 0, since a browser drops the messages for a tab that is paused. */
 type Message =
   | { type: "regroup" }
   | { type: "head"; stream: string; tickets: string[]; leftOut?: string[]; keys: string[]; sentAt: number; waitedMs: number }
-  | { type: "bytes"; stream: string; bytes: Uint8Array };
+  | { type: "bytes"; stream: string; number: number; bytes: Uint8Array };
 
 /**
  * One watch in a group that shares a stream. A browser has six connections to a host for all its tabs, and
@@ -41,7 +41,8 @@ type Message =
  *
  * A member takes a new ticket whenever it has stopped reading a stream, and reads only one whose carrier saw
  * that ticket before it asked the proxy. So the stream began after all that the member has seen, and its
- * first states are as new as those of a stream of its own would be.
+ * first states are as new as those of a stream of its own would be. It stops reading at the first message that it
+ * has missed, so it applies no change to the wrong state, and takes no heartbeat for proof that it has had all.
  *
  * The rest decides only how soon there is a stream. A member that has none, or a silent one, steals the carrier's
  * lock, tells the others to regroup, and waits a moment for them to stop reading. They queue for that lock, so
@@ -58,7 +59,7 @@ export class Member {
   /** Aborts when it stops reading a stream, or waiting for one. */
   #round = new AbortController();
   #ticket = { id: "", used: true, lock: new AbortController(), held: Promise.resolve() };
-  #role: "waiting" | "carrying" | { following: string } = "waiting";
+  #role: "waiting" | "carrying" | { following: string; nextNumber: number } = "waiting";
   #silence: ReturnType<typeof setTimeout> | undefined;
   /** Set if it has left because the proxy refused the group's keys together. Its own may be fine. */
   turnedDown = false;
@@ -140,10 +141,12 @@ export class Member {
       this.#begin("waiting");
     } else if (message.type === "bytes") {
       if (role === "waiting" || role.following !== message.stream) return;
+      if (message.number !== role.nextNumber) return this.#begin("carrying");
+      role.nextNumber++;
       this.#expectWordIn(carrierSilenceMs);
       this.#deliver(message);
     } else if (role === "waiting" && message.tickets.includes(this.#ticket.id)) {
-      this.#role = { following: message.stream };
+      this.#role = { following: message.stream, nextNumber: 0 };
       this.#expectWordIn(carrierSilenceMs);
       this.#read(message.keys, performance.now() - Math.abs(Date.now() - message.sentAt), message.waitedMs);
     } else if (message.leftOut?.includes(this.#ticket.id)) {
@@ -190,8 +193,8 @@ export class Member {
     const leftOut = waiting.filter((ticket) => !tickets.includes(ticket)).map((ticket) => ticket.id);
     this.#post({ type: "head", stream, tickets: tickets.map((ticket) => ticket.id), leftOut, keys: head.keys, sentAt: Date.now(), waitedMs: head.waitedMs });
     this.#read(head.keys, head.at, head.waitedMs);
-    for (let piece = await source(); piece?.type === "bytes" && !round.aborted; piece = await source()) {
-      if (tickets.length > 1) this.#post({ ...piece, stream });
+    for (let piece = await source(), number = 0; piece?.type === "bytes" && !round.aborted; piece = await source(), number++) {
+      if (tickets.length > 1) this.#post({ ...piece, stream, number });
       this.#deliver(piece);
       if (tickets.length === 1) await this.#inbox.wanted(); // so that the proxy skips states for a slow caller
     }

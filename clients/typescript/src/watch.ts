@@ -32,8 +32,9 @@ const tooLong = [400, 414, 431];
 export type WatchEvent<T = unknown> = { type: "object"; key: string; version: number; value?: T } | { type: "stale" | "live"; key: string };
 
 interface WatchedKey {
-  /** What the caller has been told. */
-  version?: number;
+  /** What the caller has been told. The state is as its event had it. */
+  state?: string;
+  absent?: boolean;
   stale: boolean;
   /** What the present stream has said: anything at all, a state, and that the key is stale. */
   mentioned: boolean;
@@ -83,7 +84,7 @@ export class Watch<T> {
     const watcher: Watcher = {
       keys: [...this.#keys.keys()],
       heardAll: () => [...this.#keys.values()].every((key) => key.mentioned),
-      hasAbsent: () => [...this.#keys.values()].some((key) => key.version === 0),
+      hasAbsent: () => [...this.#keys.values()].some((key) => key.absent),
     };
     this.#openings = new Openings((proxy, token, signal) => {
       const headers = { Authorization: `Bearer ${token}` };
@@ -171,7 +172,7 @@ export class Watch<T> {
 
   *#doubt(which: "all" | "shown"): Generator<WatchEvent<T>> {
     for (const [name, key] of this.#keys) {
-      if (which === "all" || key.version !== undefined) yield* this.#setStale(name, key, true);
+      if (which === "all" || key.state !== undefined) yield* this.#setStale(name, key, true);
     }
   }
 
@@ -275,9 +276,10 @@ export class Watch<T> {
     if (type !== "object") {
       key.doubted = type === "stale";
       if (type === "live") this.#patienceMs = firstPatienceMs;
-    } else if (key.version !== state.version) {
-      // A new stream begins with the present state, which may be no news.
-      key.version = state.version;
+    } else if (key.state !== data) {
+      // A new stream begins with the present state, which may be no news. It may also come from another cluster, where the same version has another value.
+      key.state = data;
+      key.absent = state.version === 0;
       yield { type, ...state };
     }
     yield* this.#setStale(state.key, key, key.doubted || this.#behind);

@@ -92,6 +92,20 @@ describe("watches that share streams", () => {
     assert.equal(await inPage(t, script), "live again");
   });
 
+  test("begin a new stream after the browser has dropped a message", options, async (t) => {
+    const script = `
+      const client = connect(), all = [await watching(client, "a"), await watching(client, "b"), await watching(client, "c")];
+      const [post, real] = [BroadcastChannel.prototype.postMessage, fetch];
+      let passed = 0, asked = false;
+      BroadcastChannel.prototype.postMessage = function (message) {
+        if (message.type !== "bytes" || ++passed !== 5) return post.call(this, message);
+        window.fetch = (url, init) => ((asked = true), real(url, init));
+      };
+      await until(() => asked && all.every((w) => !w.stale));
+      return "live again";`;
+    assert.equal(await inPage(t, script), "live again");
+  });
+
   test("ask their source for a token, though a read has got a newer one that has expired too", options, async (t) => {
     const script = `
       const first = connect(), second = connect(), follower = await watching(first, "a");

@@ -59,6 +59,10 @@ describe("a watch", { concurrency: true, timeout: 60_000 }, () => {
     assert.deepEqual(await watch(t, 4, ends(object(1)), sends(object(1) + object(2))), ["é1", "stale", "live", "é2"]);
   });
 
+  test("shows another cluster's value, though its version is the same", async (t) => {
+    assert.deepEqual(await watch(t, 4, ends(object(1)), sends(object(1).replace("é1", "other"))), ["é1", "stale", "other", "live"]);
+  });
+
   test("applies a change, and starts a new stream if one does not fit", async (t) => {
     const changes = (data: string) => `event: changes\ndata: ${data}\n\n`;
     for (const misfit of ["PQQSR", "PQQ~R7", "QQP", "PQ!"]) {

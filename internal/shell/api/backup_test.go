@@ -48,7 +48,7 @@ func TestARestoreIsCheckedBeforeItClosesTheCluster(t *testing.T) {
 
 func TestARestoreReplacesModulesAndKeepsTheClustersOwnTokens(t *testing.T) {
 	h := start(t, Config{})
-	h.expect(h.send("PUT /v1/restores/r", `{"highest_version":7,"regions":["osaka","atlantis"]}`), 200, `"stage":"closing","version":4294967304,"absent_regions":["atlantis"]`)
+	h.expect(h.send("PUT /v1/restores/r", `{"highest_version":7,"regions":["osaka","atlantis"]}`), 200, `"absent_regions":["atlantis"]`)
 	h.expect(h.send("POST /v1/restores/r/finish", "{}"), 400, "not loading")
 	h.edit(func(a *atlas.Atlas) { a.BeginLoading(1) })
 	lines := "Content-Type: application/jsonl"
@@ -60,6 +60,26 @@ func TestARestoreReplacesModulesAndKeepsTheClustersOwnTokens(t *testing.T) {
 		t.Errorf("the module is %+v", m)
 	}
 	h.expect(h.send("GET /v1/objects/a", ""), 200, `[1,2]`)
+}
+
+func TestEachRestoreHasVersionsOfItsOwn(t *testing.T) {
+	var versions []uint64
+	for range 2 {
+		h := start(t, Config{})
+		var first, again client.Restore
+		must(t, json.Unmarshal([]byte(h.expect(h.send("PUT /v1/restores/r", `{"highest_version":7}`), 200, `"stage":"closing"`).body), &first))
+		must(t, json.Unmarshal([]byte(h.expect(h.send("PUT /v1/restores/r", `{"highest_version":7}`), 200, `"stage":"closing"`).body), &again))
+		if first.Version <= 7+1<<32 || again.Version != first.Version || first.Version != uint64(h.Atlas().Restore.Floor)+1 {
+			t.Errorf("it begins at version %d, and then at %d", first.Version, again.Version)
+		}
+		if epoch := atlas.RestoredEpoch(h.Atlas().Restore.Floor); epoch != 2<<32 {
+			t.Errorf("its epoch is %d, and must not depend on chance", epoch)
+		}
+		versions = append(versions, first.Version)
+	}
+	if versions[0] == versions[1] {
+		t.Errorf("both begin at version %d", versions[0])
+	}
 }
 
 func TestAModuleThatJSONCannotCarryIsRefused(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -178,7 +179,8 @@ func checkRestore(id string, spec *client.RestoreSpec, inUse format.Version) (*a
 	}
 	regions := slices.Compact(slices.Sorted(slices.Values(spec.Regions)))
 	setup, p := CheckSetup(&spec.Setup, inUse)
-	return &atlas.Restore{ID: id, Floor: backup.Floor(object.Version(spec.HighestVersion)), Used: used, Regions: regions}, setup, p
+	floor := backup.OwnFloor(object.Version(spec.HighestVersion), rand.Uint32()) // that of the first request stays
+	return &atlas.Restore{ID: id, Floor: floor, Used: used, Regions: regions}, setup, p
 }
 
 func (s *Handlers) RestoreObjects(x *Request) *problem.Problem {
