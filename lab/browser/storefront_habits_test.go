@@ -27,6 +27,7 @@ func TestStorefrontWithHastyShoppers(t *testing.T) {
 		{"two clicks on Check out make one order", checkOutTwice},
 		{"two clicks release one seat, and hold one", releaseTwice},
 		{"a phone shows what has become of each payment", payTwiceOnAPhone},
+		{"a phone tells of a seat that is not in her order", holdAfterCheckingOutOnAPhone},
 		{"names that read alike are one account", signInAlike},
 		{"any name can sign in", signInWithOddNames},
 		{"a slow checkout shows its progress", checkOutWhilePaused},
@@ -155,6 +156,38 @@ func payTwiceOnAPhone(s *storefront) {
 	dan.shown("paid-twice-phone")
 	dan.await("(orders.scrollIntoView(), true)")
 	dan.shown("paid-twice-orders-phone")
+}
+
+// tapsBottom taps whatever is at the bottom of the screen, once that has a text.
+func (b shopper) tapsBottom(text string) {
+	b.t.Helper()
+	const x, y = 100, 595
+	b.await(fmt.Sprintf("(e => e?.innerText.includes(%q) && !e.closest('[data-locked]'))(document.elementFromPoint(%d, %d).closest('a, button'))", text, x, y))
+	b.do(chromedp.MouseClickXY(x, y))
+}
+
+func holdAfterCheckingOutOnAPhone(s *storefront) {
+	eve := s.signIn("eve", "osaka", 0)
+	eve.do(chromedp.EmulateViewport(360, 640))
+	eve.hold("E5")
+	eve.tapsBottom("Check out E5")
+	eve.sees("E5", "ordered")
+	eve.hold("E6")
+	eve.seesAtOnce("#left-out", "E6 is not in this order")
+	eve.await(fmt.Sprintf("new Set([%q, %q].map((s) => getComputedStyle(document.querySelector(s)).boxShadow)).size == 2", seat("E5"), seat("E6")))
+	eve.shown("left-out-phone")
+	eve.do(chromedp.EmulateViewport(1440, 860))
+	eve.shown("left-out")
+	eve.do(chromedp.EmulateViewport(360, 640))
+	eve.tapsBottom("for E5")
+	eve.pay("prompt")
+	eve.seesAtOnce("#payment", "Seat E5 is yours.  E6 is not in this order")
+	eve.shown("left-out-paid-phone")
+	eve.tapsBottom("Check out E6")
+	eve.tapsBottom("for E6")
+	eve.pay("prompt")
+	eve.sees("E5", "bought")
+	eve.sees("E6", "bought")
 }
 
 func (b shopper) becomes(s *storefront, name string) {

@@ -106,14 +106,16 @@ function drawAccount({ admitted, holds, orders }) {
   const hadFocus = $("shop").querySelector("aside :focus");
   const held = Object.entries(holds).sort(([, a], [, b]) => a.until - b.until);
   const total = held.reduce((sum, [, { ticket }]) => sum + ticket.price, 0);
-  $("cart").hidden = !admitted || (held.length === 0 && orders.some((order) => order.status === "unpaid"));
+  const heldSeats = held.map(([, { ticket }]) => ticket.seat);
+  const owes = orders.some((order) => order.status === "unpaid");
+  $("cart").hidden = !admitted || (held.length === 0 && owes);
   $("hint").hidden = held.length > 0;
   $("holds").replaceChildren(...held.map(holdLine));
-  $("checkout").hidden = held.length === 0;
-  $("checkout").textContent = `Check out · ${euros(total)}`;
+  $("checkout").hidden = held.length === 0 || owes;
+  $("checkout").textContent = `Check out ${heldSeats.join(", ")} · ${euros(total)}`;
   $("history").hidden = orders.length === 0;
-  $("orders").replaceChildren(...orders.map(orderLine).reverse());
-  drawPayment(orders.find((order) => order.id === paidOrder));
+  $("orders").replaceChildren(...orders.map((order) => orderLine(order, heldSeats)).reverse());
+  drawPayment(orders.find((order) => order.id === paidOrder), heldSeats);
   drawCountdowns();
   if (hadFocus && !hadFocus.checkVisibility()) ($("orders").querySelector("a") ?? $("holds").querySelector("button") ?? map).focus();
 }
@@ -123,20 +125,27 @@ function holdLine([, { ticket, until }]) {
   return h("li", {}, h("b", {}, ticket.seat), h("time", { until }), h("span", { className: "price" }, euros(ticket.price)), remove);
 }
 
-function orderLine(order) {
+// On a phone she sees only the map and the buttons, so those say what the order has and what it lacks.
+function orderLine(order, heldSeats) {
   const seats = order.tickets.map((ticket) => ticket.seat).join(", ");
   const line = h("li", {}, h("b", {}, seats), euros(order.total), h("span", { className: `badge ${order.status}` }, statuses[order.status]));
   if (order.refunded) line.append(h("p", {}, refund(order)));
   if (order.status === "unpaid") {
-    const pay = h("a", { className: "primary", href: actions.bank(order) }, "Pay within ", h("time", { until: order.until }));
+    const pay = h("a", { className: "primary", href: actions.bank(order) }, `Pay ${euros(order.total)} for ${seats}`, h("small", {}, " within ", h("time", { until: order.until })));
     const cancel = h("button", { onclick: inBasket(() => attempt(() => actions.cancel(order), "Your order is cancelled.")) }, "Cancel");
-    line.append(h("div", {}, pay, cancel));
+    const leftOut = h("p", { id: "left-out", role: "status", hidden: heldSeats.length === 0 }, notInOrder(heldSeats));
+    line.append(h("div", {}, leftOut, pay, cancel));
   }
   return line;
 }
 
+function notInOrder(heldSeats) {
+  const [are, them] = heldSeats.length > 1 ? ["are", "them"] : ["is", "it"];
+  return heldSeats.length === 0 ? "" : `${heldSeats.join(", ")} ${are} not in this order. Check ${them} out next.`;
+}
+
 // On a phone her orders are below the map, and out of sight.
-function drawPayment(order) {
+function drawPayment(order, heldSeats) {
   $("payment").hidden = !order;
   if (!order) return;
   const seats = order.tickets.map((ticket) => ticket.seat);
@@ -147,7 +156,7 @@ function drawPayment(order) {
     refunded: ["Your payment came too late", "The order had ended."],
   }[order.status] ?? ended;
   $("payment").className = `card ${order.status}`;
-  $("payment").replaceChildren(h("h2", {}, title), h("p", {}, `${text} ${refund(order)}`));
+  $("payment").replaceChildren(h("h2", {}, title), h("p", {}, `${text} ${refund(order)} ${notInOrder(heldSeats)}`));
 }
 
 function refund({ status, refunded }) {
