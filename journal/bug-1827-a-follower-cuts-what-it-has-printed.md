@@ -9,7 +9,8 @@ Found by: a test of the connectors, on real processes
 **Cause.** The second run moved the cursor, and left the file's length beside it as it was. The third took the lines beyond that for half a page.
 
 **Fix.** A page on standard output makes the cursor forget its file. That file is then refused, and left as it is.
+A cursor that 4fe11fcb had left in that state still had the lines cut off. So a follower now cuts only a page that its cursor had announced, or the start of one line.
 
-**Test.** `TestLinesThatStandardOutputHasAddedAreNotCutOff`.
+**Test.** `TestLinesThatStandardOutputHasAddedAreNotCutOff`, `TestLinesThatNoPageAnnouncedAreNotCutOff`.
 
-**Cost.** After such a run the file must be moved away, and a new one begun.
+**Cost.** After such a run the file must be moved away, and a new one begun. A page that 4fe11fcb tore must be cut by hand.
