@@ -11,6 +11,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	goformat "go/format"
@@ -55,10 +56,13 @@ func generate(input, output string, unexported bool) error {
 	if err != nil {
 		return err
 	}
-	if err := printer.PrintFile(output, files, gen.Marshal|gen.Unmarshal|gen.Size); err != nil {
+	// The output is replaced whole, so that a build which runs meanwhile never reads half of it.
+	draft := output + ".tmp"
+	defer func() { _ = os.Remove(draft) }()
+	if err := printer.PrintFile(draft, files, gen.Marshal|gen.Unmarshal|gen.Size); err != nil {
 		return err
 	}
-	generated, err := os.ReadFile(output)
+	generated, err := os.ReadFile(draft)
 	if err != nil {
 		return err
 	}
@@ -70,10 +74,10 @@ func generate(input, output string, unexported bool) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(output, formatted, 0o644); err != nil {
+	if err := errors.Join(os.WriteFile(draft, formatted, 0o644), os.Chmod(draft, 0o644)); err != nil { // msgp has made it private
 		return err
 	}
-	return os.Chmod(output, 0o644) // msgp has made it private
+	return os.Rename(draft, output)
 }
 
 // grownStruct is a struct that has gained fields.
