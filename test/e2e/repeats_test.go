@@ -17,6 +17,7 @@ import (
 	"github.com/halden-market/fletch/client/allot"
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/dev"
+	library "github.com/halden-market/fletch/library/allot"
 )
 
 // Another shopper has just taken the block's own seats, so a buyer is told to try again. She succeeds once
@@ -38,7 +39,10 @@ func TestARepeatedPurchaseThatTookEffectIsNeverCalledRejected(t *testing.T) {
 	admin.types("deploy --library allot", 0, "allot is at version")
 	admin.types(`call allot.open_event -w `+prices+` --args {"regions":["seoul"]}`, 0, "seoul")
 	admin.types("call allot.open_block -w "+block+" -r "+counter+" -r "+prices+` --args {"percent":90,"least":1}`, 0, "percent")
-	time.Sleep(2 * time.Second) // for the grants
+	eventually(t, func() error { // the grant has arrived
+		_, err := office.Get(within(t), library.Key(block, "seoul"))
+		return err
+	})
 	tickets := func() int {
 		var value struct{ Tickets int }
 		o, err := office.Get(within(t), cart)

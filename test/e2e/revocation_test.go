@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -68,27 +69,28 @@ func TestARevokedAdminTokenRecoversNoAtlasThroughProxiesThatWereCutOff(t *testin
 		t.Errorf("the revoked token has changed the atlas: %s", theft.body)
 	}
 	check(t, c.Heal(within(t), few...))
-	time.Sleep(15 * time.Second)
 
-	var gone []string
-	for _, p := range most {
-		if !p.Running() {
-			gone = append(gone, p.Name)
-		}
-	}
-	if len(gone) > 0 {
-		t.Errorf("once the cut had ended, these proxies took themselves for removed and exited: %v", gone)
-	}
 	for _, p := range []*dev.Process{few[0], most[0]} {
-		if !p.Running() {
-			continue
-		}
-		if a := send(t, stolen.Secret, "GET", p.URL+"/v1/tokens", ""); a.status != http.StatusUnauthorized {
-			t.Errorf("15 s after the cut has ended, the revoked token still gets %d at %s", a.status, p.Name)
-		}
-		if a := send(t, c.Token, "GET", p.URL+"/v1/objects/"+key, ""); a.status != http.StatusOK {
-			t.Errorf("%s answers a read of %s with %d: %s", p.Name, key, a.status, a.Detail)
-		}
+		eventually(t, func() error {
+			if gone := deadProxies(c); len(gone) > 0 {
+				t.Fatalf("once the cut had ended, these proxies took themselves for removed and exited: %v", gone)
+			}
+			if a := send(t, stolen.Secret, "GET", p.URL+"/v1/tokens", ""); a.status != http.StatusUnauthorized {
+				err := fmt.Errorf("after the cut has ended, the revoked token gets %d at %s", a.status, p.Name)
+				if a.status == http.StatusOK {
+					t.Fatal(err)
+				}
+				return err
+			}
+			if a := send(t, c.Token, "GET", p.URL+"/v1/objects/"+key, ""); a.status != http.StatusOK {
+				return fmt.Errorf("%s answers a read of %s with %d: %s", p.Name, key, a.status, a.Detail)
+			}
+			return nil
+		})
+	}
+	c.settle()
+	if gone := deadProxies(c); len(gone) > 0 {
+		t.Errorf("once the cluster had settled, these proxies had exited: %v", gone)
 	}
 }
 
@@ -125,11 +127,13 @@ func revokeAndRecover(t *testing.T, cut bool) {
 	for _, p := range island {
 		p.Kill()
 	}
-	time.Sleep(5 * time.Second)
 	survivor := c.Process(others[2])
-	if a := send(t, c.Token, "POST", survivor.URL+"/v1/atlas/recover?assume_stopped="+strings.Join(names, ","), "", "Fletch-Timeout", "20s"); a.status != http.StatusOK {
-		t.Fatalf("%+v", a)
-	}
+	eventually(t, func() error { // it refuses until it has missed the atlas's leader for some seconds
+		if a := send(t, c.Token, "POST", survivor.URL+"/v1/atlas/recover?assume_stopped="+strings.Join(names, ","), "", "Fletch-Timeout", "20s"); a.status != http.StatusOK {
+			return fmt.Errorf("%+v", a)
+		}
+		return nil
+	})
 	if a := send(t, leaked.Secret, "GET", survivor.URL+"/v1/tokens", ""); a.status != http.StatusUnauthorized {
 		t.Errorf("the token gets %d, though its revocation was acknowledged", a.status)
 	}
