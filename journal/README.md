@@ -80,6 +80,7 @@ These were written after the fact.
 | [rejoining](rejoining.md) | one rule for restarts, old disks and power cuts |
 | [witnesses](witnesses.md) | how a group whose disks all went back comes to stop |
 | [a-copy-knows](a-copy-knows.md) | how copied files give themselves away, with no witness |
+| [marks in the logs](logged-marks.md) | how shelves whose disks went back keep one copy of an object that has moved |
 | [beside-the-peers](beside-the-peers.md) | the shape of the comparison on 32 processors, and what three rounds of it showed |
 | [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
 | [failover](failover.md) | shortening the stall when a holder or a whole region dies |

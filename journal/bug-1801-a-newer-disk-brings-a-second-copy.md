@@ -20,6 +20,8 @@ If most voters of another shelf answer, and no log has a mark that was known bef
 - If it gets a leader again, they ask all witnesses anew. The newer disk may be a follower's, which has the parcel but no mark of its giver. So they also compare their lanes with that leader's, and say `old_disks` if they lack a move.
   They have not served meanwhile, so no number has been used again, and a lane needs no digest.
 
+[Marks in the logs](logged-marks.md) have since replaced the comparison of lanes, and the voters no longer go on by themselves after a recovery.
+
 **Options that lost.** Neither was built.
 - To stop the giver once a taker shows a number that it has not given. By then it has confirmed writes on the old copy, and may have used the number again.
 - To refuse the taker's newer disks. That loses the writes which they were brought back for.
@@ -35,5 +37,5 @@ Lanes were at first compared only as far as the candidate had applied its log, w
 
 No Spin model was written. The rule only withholds votes that counted before.
 
-**Test.** `TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject`, `TestRestartedVotersWaitForAShelfOnOldDisksAndThenLoseNothing` and `TestRestartedVotersGoOnOnceTheShelfOnOldDisksIsRecovered`.
+**Test.** `TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject`, `TestRestartedVotersWaitForAShelfOnOldDisksAndThenLoseNothing` and `TestRestartedVotersAreRecoveredWithTheShelfOnOldDisks`.
 On six real proxies the first case now ends with the new value at all of them, and one sequence of versions.

@@ -14,6 +14,6 @@ By the code, a sealed shelf also passed for one that had lost a take, if its giv
 
 **What lost.** To count the whole log. An entry that never committed may have the number of a later parcel, which is then really lacked.
 
-**Tests.** `TestAShelfThatWaitedForOldDisksIsNotTakenForOneOfThem` and `TestAMoveIsLackedOnlyIfNoCommittedEntryHasIt`.
+**Test.** `TestAShelfThatWaitedForOldDisksIsNotTakenForOneOfThem`. Lanes are no longer compared: see [marks in the logs](logged-marks.md).
 
 **Cost.** None is known. By the code, the status is still wrong if the crash also took every mark of that move's commit. A restart of the voter with the longest log ends that.

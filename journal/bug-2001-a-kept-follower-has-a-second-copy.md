@@ -1,10 +1,10 @@
 # Bug 2001: a restore that spares only a follower of the taker leaves two copies of an object
 
-State: open
+State: fixed
 
 Found by: a test of the fix of [bug 1801](bug-1801-a-newer-disk-brings-a-second-copy.md), first in the simulator. A build from before that fix has it too
 
-**How it shows.** Six real proxies run under `pull` with 3 replicas, at cluster version 3. Five disks are copied, a write moves an object, and all proxies are killed 30 ms later.
+**How it showed.** Six real proxies run under `pull` with 3 replicas, at cluster version 3. Five disks are copied, a write moves an object, and all proxies are killed 30 ms later.
 The five start on their copies. The sixth follows the taker, and is no voter of the giver. In 2 runs of 2, some proxies then read the old value and others the new.
 Both copies took writes, two writes got the same version, and the status exited with 0. With the sixth restored too, there was one copy.
 
@@ -16,7 +16,8 @@ A later real run may show the opposite, an object with no copy. Five proxies of 
 **Cause.** By the code: the follower has the parcel in its log, but no mark of the giver, which only the taker's leader heard with it. So the giver has no witness left, and goes on as in [bug 1461](bug-1461-no-witness-is-left.md).
 The taker goes on from the follower's log. Neither shelf is seen on old disks, so nobody compares their lanes.
 
-**Why it is open.** No fix has been built. It is no bound, since the follower's log proves the give.
-It is left to try a take that carries its giver's mark, which each replica that logs it would then witness. That changes the log's format.
+The unanswered keys are most likely the other half. If only the giver's follower is kept, it has forgotten a parcel whose take is lost. In the simulator that key, and the next to use the lane, then took no write under a clean status.
 
-**Test.** `TestAMoveThatOnlyTheTakersFollowerKeepsLeavesOneCopy` is expected to fail.
+**Fix.** From cluster version 4 the take has its giver's mark, and the forgetting has its taker's: [marks in the logs](logged-marks.md).
+
+**Tests.** `TestAMoveThatOnlyTheTakersFollowerKeepsLeavesOneCopy` and `TestATakeThatOnlyTheGiversFollowerKeepsLeavesNoKeyUnanswered`.

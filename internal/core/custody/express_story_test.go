@@ -1,6 +1,7 @@
 package custody_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -365,6 +366,34 @@ func TestAnObjectThatPassedOnIsNotTakenAgain(t *testing.T) {
 		s.Await("the sender to hear of its parcel", func() bool { return s.Machine("frankfurt-2").Core().Stats().Outbox == 0 })
 		s.Expect("osaka-1", visitor, "1")
 		s.MustPut("osaka-1", visitor, "2")
+	}, story.Pull)
+}
+
+// The shelf in the middle has committed nothing of the move, so only the last can show that the first has given the object.
+func TestAnObjectThatPassedOnIsAWitnessOfItsFirstGiver(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		parcels := story.Watch(s, story.All[*wire.Parcel])
+		visitor := relayed(s)
+		given := parcels.Seen[slices.IndexFunc(parcels.Seen, story.Carries(visitor))].Message.Mark
+		s.AllowLoss()
+		s.MustPut(taker, visitor, "2")
+		if seen := s.Applied(s.Shelf(taker)).Seen; given.Shelf != s.Shelf("frankfurt-2") || !seen.Covers(given) {
+			t.Errorf("the log has the marks %v, and lacks %v", seen, given)
+		}
+	}, story.Pull)
+}
+
+func TestAShelfThatRetiresHandsOnTheMarksInItsLog(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("frankfurt-2")
+		parcels := story.Watch(s, story.Carries(key))
+		s.MustPut(giver, key, "1")
+		s.AllowLoss()
+		id := s.Leave(giver)
+		s.Await("the retirement", retired(s, id))
+		if seen, given := s.Applied(s.Atlas().Shelf(id).Successor).Seen, parcels.Seen[0].Message.Mark; given.Index == 0 || !seen.Covers(given) {
+			t.Errorf("the successor has the marks %v, and lacks %v", seen, given)
+		}
 	}, story.Pull)
 }
 

@@ -45,6 +45,8 @@ type giver struct {
 	open  func() bool // whether the leader may serve
 	lanes map[shelf.Lane]*outbound
 	moves map[object.ShelfID]int // objects given since DrainMoves, by taker
+	// passedIn is the last entry in which an object left by express before its take had committed.
+	passedIn uint64
 }
 
 // outbound is what a giver knows of a lane beyond the shelf's state.
@@ -120,6 +122,9 @@ func (g *giver) Give(to object.ShelfID, transfers ...shelf.Transfer) {
 	var express, ordinary []shelf.Transfer
 	for _, transfer := range transfers {
 		if g.pipeline.fitForExpress(transfer.Key) {
+			if g.pipeline.isDirty(transfer.Key) {
+				g.passedIn = g.pipeline.proposed() + 1
+			}
 			g.pipeline.markClean(transfer.Key)
 			express = append(express, transfer)
 		} else {
@@ -273,9 +278,20 @@ func (g *giver) stamp(offer *wire.Parcel, leavesAt time.Duration) *wire.Parcel {
 		l.waitingSince = leavesAt
 		l.sentAt = leavesAt
 	}
-	offer.Term = g.pipeline.Term
-	offer.Cut = g.pipeline.Draft.Cut
-	offer.Committed = g.pipeline.Committed.Lane(id).Given
+	return g.complete(id, offer)
+}
+
+// complete adds what every offer says of its giver.
+func (g *giver) complete(id shelf.Lane, offer *wire.Parcel) *wire.Parcel {
+	draft, committed := g.pipeline.Draft, g.pipeline.Committed
+	offer.Term, offer.Cut, offer.Committed = g.pipeline.Term, draft.Cut, committed.Lane(id).Given
+	// The offer's mark stands for all that the committed log rests on, but only while that log is there to be asked.
+	switch {
+	case draft.Sealed:
+		offer.Seen = slices.Clone(draft.Seen)
+	case id.Express && !g.pipeline.hasCommitted(g.passedIn):
+		offer.Seen = slices.DeleteFunc(slices.Clone(draft.Seen), committed.Seen.Covers)
+	}
 	return offer
 }
 
@@ -413,7 +429,7 @@ func (g *giver) offer(id shelf.Lane, parcel *shelf.Parcel) {
 	if l.waitingSince == 0 {
 		l.waitingSince = g.env.Now
 	}
-	g.router.SendToShelf(&wire.Parcel{Parcel: parcel, Term: g.pipeline.Term, Committed: g.pipeline.Committed.Lane(id).Given, Cut: g.pipeline.Draft.Cut})
+	g.router.SendToShelf(g.complete(id, &wire.Parcel{Parcel: parcel}))
 }
 
 // tickLane probes a taker whose answer is overdue. The parcels that an earlier leader left are all
