@@ -11,9 +11,9 @@ With the write at the holder, the shelf stops with `old_disks`.
 **Cause.** The write's [second witness](bug-1460-a-voter-is-its-own-witness.md) saves the mark of the taking shelf only. The giver's mark comes with the parcel, to a proxy that may be its own voter. Until gossip spreads it, nobody else has it.
 By a reading of the code, the same held for the news that a parcel was taken, that an express give had committed, and that a directory had changed.
 
-**Fix.** From cluster version 3, the sender holds each of those until its commit has a witness (`node/witnessed.go`, `node/heldparcels.go`). A courier does too. No message has changed.
+**Fix.** From cluster version 3, the sender holds each of those until its commit has a witness. A courier does too. No message has changed.
 - What follows a parcel waits behind it. A request that overtook it would search for its objects, and a flush would open the bulk window too soon: writes then waited 550 ms on narrow links.
-- An express parcel waits only for the last entry that touched its objects, or made the partnership (`custody/footing.go`). To lose later entries is as if they had never committed, and the fence already allows for that.
+- An express parcel waits only for the last entry that touched its objects, or made the partnership. To lose later entries is as if they had never committed, and the fence already allows for that.
   It tells only of gives whose commits have a witness, since its taker then forgets them.
 
 **Options.** These are checkouts at full proxies, in ms, on the timed simulator. `TestAFullProxySellsFirstAndRefusesBrowsing` allows a median of 605. The ranges are for eight rates, from 12,000 to 12,007 a second.
@@ -26,7 +26,9 @@ By a reading of the code, the same held for the news that a parcel was taken, th
 | The receiver holds a parcel for what it rests on, which takes a new field | 589 | 550 to 620 | 1289 to 1580 |
 | The sender does, and shares its requests with those for its own clients. This was kept | 566 | 559 to 598 | 1304 to 1649 |
 
-**Tests.** `TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver`, `TestAnExpressParcelWaitsOnlyForAWitnessOfWhatItRestsOn`, `TestNoPartOfAMoveReachesAVoterBeforeItHasAWitness` and `TestExpressParcelsKeepTheirOrderAndTellOfNoGiveWithoutAWitness`.
+**Since then.** From version 4 [the taker's log is the witness](logged-marks.md), and parcels wait for nothing. At version 3 they wait for the giver's whole mark, and the two refinements above are gone.
+
+**Tests.** `TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver`, `TestAParcelWaitsForNoWitnessAndItsGiverStillStops` and `TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne`.
 
 **Cost.** A move to a proxy that votes in the giver waits for a round trip to the witness and a sync there, unless it goes by express and its objects have been at rest. The last row has the cost under overload.
 That test also wants the p99 below half that of reads, which is about 1320 or 1800 ms. Three of the eight rates now miss that, where none did. Its own does not.

@@ -23,42 +23,26 @@ func TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver(t *testing.T) {
 	}
 }
 
-func TestAnExpressParcelWaitsOnlyForAWitnessOfWhatItRestsOn(t *testing.T) {
-	for name, c := range map[string]struct{ oldPartner, writesIt, waits bool }{
-		"another object was written": {oldPartner: true},
-		"its object was written":     {oldPartner: true, writesIt: true, waits: true},
-		"its taker became a partner": {waits: true},
-	} {
-		t.Run(name, func(t *testing.T) {
+// The giver's commits get no witness but the taker's log, which is on the disks of some that vote in both.
+func TestAParcelWaitsForNoWitnessAndItsGiverStillStops(t *testing.T) {
+	for _, region := range []string{"osaka", "tokyo", "seoul"} {
+		t.Run(region, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
-				first, other := s.Create("osaka-2"), s.Create("osaka-2")
+				first := s.Create("osaka-2")
 				d := doom(s)
-				taker := d.follower("osaka").Name
-				if c.oldPartner {
-					s.MustPut(taker, first, "1")
-					s.Advance(time.Second)
+				taker := d.follower(region).Name
+				story.Intercept(s, reportsOn(d.id))
+				s.MustPut(taker, first, "1") // in Osaka, that makes them partners
+				d.withholdWitnesses()
+				parcels, began := story.Watch(s, story.Carries(d.key)), s.Now()
+				write := s.Submit(taker, s.WriteOp(d.key, "1"))
+				s.Await("the parcel", parcels.Any)
+				if waited := s.Now() - began; waited > 300*time.Millisecond {
+					t.Errorf("it has left after %v", waited)
 				}
-				unheard := d.withholdWitnesses()
-				if c.writesIt {
-					other = d.key
-				}
-				if c.oldPartner {
-					s.Submit("osaka-2", s.WriteOp(other, "1"))
-				} else {
-					s.Submit(taker, s.WriteOp(first, "1"))
-				}
-				s.Await("that commits", unheard.Any)
-				parcels := story.Watch(s, story.Carries(d.key))
-				write := s.Submit(taker, s.WriteOp(d.key, "2"))
-				s.Advance(300 * time.Millisecond)
-				if left := parcels.Any(); left == c.waits {
-					t.Fatalf("it has left: %v", left)
-				}
-				unheard.End()
 				s.Finish(write)
-				if !parcels.Seen[0].Message.Parcel.Express {
-					t.Error("it did not go by express")
-				}
+				d.restore()
+				d.expectStopped()
 			}, story.Pull)
 		})
 	}

@@ -47,7 +47,6 @@ func (g *giver) partnered(to object.ShelfID) bool {
 	drafted, committed := g.pipeline.Draft.HasPartner(to), g.pipeline.Committed.HasPartner(to)
 	if !drafted && !committed {
 		g.pipeline.Do(shelf.Change{Partner: &shelf.Partner{Shelf: to}})
-		g.pipeline.footing.raise(g.pipeline.proposed() + 1)
 		g.lane(shelf.Lane{Peer: to, Express: true}).usedAt = g.env.Now
 	}
 	return drafted && committed

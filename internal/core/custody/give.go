@@ -178,7 +178,6 @@ func (g *giver) give(change *shelf.Give) {
 	g.moves[change.Lane.Peer] += len(change.Objects)
 	if change.Lane.Express {
 		g.Express += uint64(len(change.Objects))
-		offer.Spare = g.pipeline.footing.spare(parcel.Objects, g.pipeline.committed, g.pipeline.proposed()+1)
 		g.dispatch(offer)
 	} else {
 		for _, transfer := range change.Objects {

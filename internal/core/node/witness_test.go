@@ -54,7 +54,7 @@ func TestAVoterAmongManySilentNeighboursFindsAWitnessElsewhere(t *testing.T) {
 
 // BenchmarkMarkOfAnAnswer is all that marks add to an operation in the core: at its holder, and at its origin.
 func BenchmarkMarkOfAnAnswer(b *testing.B) {
-	w, answer := newVoter(b), &wire.Answer{Shelf: 1}
+	w, answer := newVoter(b, format.Newest), &wire.Answer{Shelf: 1}
 	for b.Loop() {
 		answer.Mark = object.Mark{}
 		w.stamp(answer)
