@@ -21,3 +21,4 @@ The unanswered keys are most likely the other half. If only the giver's follower
 **Fix.** From cluster version 4 the take has its giver's mark, and the forgetting has its taker's: [marks in the logs](logged-marks.md).
 
 **Tests.** `TestAMoveThatOnlyTheTakersFollowerKeepsLeavesOneCopy` and `TestATakeThatOnlyTheGiversFollowerKeepsLeavesNoKeyUnanswered`.
+`TestRealRestoredProxiesKeepOneCopyOfAnObjectThatHadMoved` plays the first case on six real proxies. 86c36ac3 served the old value in 1 run of 4, and the giver stopped in 4 of 4 with the fix.
