@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // Provenance says whether a data folder is the one that its proxy last ran on. The numbers are stored.
@@ -21,7 +22,7 @@ const (
 
 // RebootsPassSince is the cluster version from which a Remounted folder counts as no copy.
 // Only witnesses can tell a snapshot from a reboot, and earlier versions have too few.
-const RebootsPassSince format.Version = 4
+const RebootsPassSince = wire.LoggedMarksSince
 
 func (p Provenance) isCopyAt(version format.Version) bool {
 	return p == Copied || p == Remounted && version < RebootsPassSince
