@@ -46,6 +46,26 @@ func TestARefusalIsBelievedOnlyIfItIsTrueOfEveryCopy(t *testing.T) {
 	}
 }
 
+func TestARefusalIsBelievedOnlyIfItsProxyRemembersTheWholeAttempt(t *testing.T) {
+	attempts := map[string]bool{}
+	for within, want := range map[int]client.Outcome{0: client.Unknown, 3_600_000: client.Refused} {
+		heard := make(chan string, 1)
+		f := newFleet(t, time.Hour, []step{func(w http.ResponseWriter, r *http.Request) {
+			word, _ := strings.CutPrefix(r.Header.Get("Fletch-Attempt"), r.Host)
+			heard <- word
+			say(403, fmt.Sprintf(`{"outcome":"refused","code":"no","sure_for":"HOST","sure_within_ms":%d}`, within))(w, r)
+		}})
+		if _, err := f.Put(t.Context(), "k", 1); client.OutcomeOf(err) != want {
+			t.Errorf("within %d ms: got %v", within, err)
+		}
+		word := <-heard
+		if !strings.HasPrefix(word, " ") || attempts[word] {
+			t.Errorf("the attempt is named %q", word)
+		}
+		attempts[word] = true
+	}
+}
+
 func TestATokenIsRenewedAfterARefusalInDoubtWhichStaysInDoubt(t *testing.T) {
 	inDoubt := say(401, `{"outcome":"unknown","code":"unauthorized"}`)
 	for want, second := range map[client.Outcome]step{"": succeed, client.Unknown: forbid} {

@@ -1,4 +1,5 @@
 import json
+import math
 from dataclasses import dataclass, field
 
 
@@ -65,6 +66,7 @@ class Failure:
     retry_after: float = 0
     cause: BaseException | None = None
     sure_for: str = ""  # the address that a write must have been sent to for its refusal to be true of every copy, or "*" for any
+    sure_within: float = math.inf  # and the age in seconds that its attempt must be under
 
     @classmethod
     def of(cls, kind: type[FletchError], cause: BaseException) -> "Failure":
@@ -85,7 +87,10 @@ class Failure:
         if kind is Rejected and problem.get("error"):
             kind = ProcedureError
         seconds = int(retry_after) if retry_after and retry_after.isdecimal() else 0
-        return cls(kind, problem.get("detail", ""), status, problem.get("code"), problem.get("versions", {}), seconds, sure_for=problem.get("sure_for", ""))
+        return cls(
+            kind, problem.get("detail", ""), status, problem.get("code"), problem.get("versions", {}), seconds,
+            sure_for=problem.get("sure_for", ""), sure_within=problem.get("sure_within_ms", math.inf) / 1000,
+        )
 
     @property
     def permanent(self) -> bool:

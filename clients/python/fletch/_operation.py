@@ -1,6 +1,7 @@
 import math
 import queue
 import random
+import secrets
 import threading
 import time
 from collections.abc import Callable
@@ -68,6 +69,8 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
         connection.close()
         return Failure(Refused, "the operation has ended")
     headers = {"Authorization": f"Bearer {token}", "Fletch-Timeout": f"{int(wait * 1000)}ms", "Fletch-Target": request.path, **request.headers}
+    if not request.reads:
+        headers["Fletch-Attempt"] = f"{proxy.address} {secrets.token_hex(8)}"
     if request.tells_clock:
         headers["Fletch-Clock"] = str(time.time_ns() // 1_000_000)
     try:
@@ -86,18 +89,19 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
     if response.status == 200:
         return body
     failure = Failure.parse(response.status, body, response.getheader("Retry-After"))
-    if failure.kind is Refused and not request.reads and not _refuses_every_copy(proxy, request, failure):
+    if failure.kind is Refused and not request.reads and not _refuses_every_copy(proxy, request, failure, time.monotonic() - began):
         return replace(failure, kind=Unknown, detail=failure.detail + "; a server on the way may have sent another copy, which may have taken effect")
     return failure
 
 
-def _refuses_every_copy(proxy: Proxy, request: Request, failure: Failure) -> bool:
+def _refuses_every_copy(proxy: Proxy, request: Request, failure: Failure, age: float) -> bool:
     """Whether a write's refusal is true even if a balancer has sent it more than once.
 
-    A proxy says which address the client must have dialled for that. One of the first release does not, and is believed only about the request's form.
+    A proxy says which address the client must have dialled for that, and how far back it remembers copies; a fifth of that allows for the clocks' rates.
+    One of the first release says neither, and is believed only about the request's form.
     """
     if failure.sure_for:
-        return failure.sure_for.lower() in ("*", proxy.address)
+        return failure.sure_for == "*" or failure.sure_for.lower() == proxy.address and age < failure.sure_within * 0.8
     return failure.status in (405, 413, 422) or failure.status == 400 and not request.serial  # a command also gets 400 for the state of the cluster
 
 

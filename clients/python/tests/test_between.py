@@ -26,6 +26,17 @@ class Between(Case):
                 self.assertRaises(kind, client.put, "k", 1)
                 self.assertRaises(Refused, client.get, "k")
 
+    def test_a_refusal_is_believed_only_if_its_proxy_remembers_the_whole_attempt(self) -> None:
+        attempts: list[tuple[bool, str]] = []
+        for within, kind in [(0, Unknown), (3_600_000, Refused)]:
+            def refuse(request: Handler) -> None:
+                address, word = request.headers["Fletch-Attempt"].split(" ")
+                attempts.append((address == request.headers["Host"], word))
+                problem(403, "refused", "no", sure_for=address, sure_within_ms=within)(request)
+
+            self.assertRaises(kind, self.client(self.proxy(refuse)).put, "k", 1)
+        self.assertEqual([names_the_host for names_the_host, _ in set(attempts)], [True, True])
+
     def test_an_answer_is_read_though_the_proxy_hung_up_on_the_body(self) -> None:
         def refuse_early(request: Handler) -> None:
             if request.headers["Authorization"] == "Bearer 0":

@@ -17,6 +17,8 @@ export interface Problem {
   retryAfterMs?: number;
   /** The address that a write must have been sent to for its refusal to be true of every copy, or "*" for any. */
   sureFor?: string;
+  /** And the age that its attempt must be under. */
+  sureWithinMs?: number;
   cause?: unknown;
 }
 

@@ -37,6 +37,19 @@ test("a refusal is believed only if it is true of every copy", async (t) => {
   }
 });
 
+test("a refusal is believed only if its proxy remembers the whole attempt", async (t) => {
+  const words = new Set<string | undefined>();
+  for (const [within, outcome] of [[0, "unknown"], [3_600_000, "refused"]] as const) {
+    const { client, seen } = await scripted(t, [[403, { outcome: "refused", code: "no", sure_for: "HOST", sure_within_ms: within }]]);
+    await assert.rejects(client.put("k", 1), { outcome });
+    const { headers } = seen.at(-1)!;
+    const [address, word] = String(headers["fletch-attempt"]).split(" ");
+    assert.equal(address, headers.host);
+    words.add(word);
+  }
+  assert.equal(words.size, 2);
+});
+
 test("a token is renewed after a refusal in doubt, which stays in doubt", async (t) => {
   const inDoubt: Answer = [401, { outcome: "unknown", code: "unauthorized" }];
   let tokens = 0;

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,7 +16,9 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/api/attempts"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
+	"github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -24,11 +27,14 @@ import (
 // "refused" is given to a write only if one of these holds, and otherwise it is "unknown", with the same status and code:
 //
 //   - Every copy meets the same refusal, since it is for the request's own bytes. SureFor is then "*".
-//   - There is no other copy, since the request shows no sign of anything in between: it names this very proxy as
-//     its host, or a balancer says in Fletch-No-Resend that it resends nothing, unless after a 503. SureFor is then the address that
-//     the sender seems to have dialled. A server in between can hide itself from a proxy by rewriting Host, but not
-//     from the client, which compares that address with its own. Such a client sends Fletch-Target. For any other sender,
-//     Host does not count with a 503 or a 429, unless the write has no ID: "unknown" would leave that one no safe retry.
+//   - No other copy can run, as package attempts proves. That is for Fletch's clients. SureFor is then the address
+//     that they must have dialled, and SureWithin is the age that their attempt must be under.
+//   - A balancer says in Fletch-No-Resend that it resends nothing, unless after a 503. SureFor is then the address that it names.
+//   - Any other sender names this very proxy as its host. That is no proof, since a server can rewrite Host: see the bound in docs/guarantees.md.
+//     So it does not count for a 503 or a 429, unless the sender has Fletch-Target and so checks SureFor, or the write
+//     has no ID: "unknown" would leave that one no safe retry.
+//
+// The last three do not count for a request that shows signs of a server in between.
 //
 // A rejection is final for its ID, so all copies share it. But copies without an ID are different
 // operations, and the first may be what the second is rejected for.
@@ -49,6 +55,9 @@ func (s *Server) allowForCopies(x *exchange, r *route, p *problem.Problem) {
 		p.SureFor = anyAddress
 	default:
 		if p.SureFor = s.soleSender(x, identified && comesAndGoes(p)); p.SureFor != "" {
+			if x.claim.Standing == attempts.First {
+				p.SureWithin = new((clock.Mono() - x.claim.Since).Milliseconds())
+			}
 			return
 		}
 		p.Outcome = client.Unknown
@@ -83,13 +92,16 @@ func comesAndGoes(p *problem.Problem) bool {
 // soleSender is the address to which a client has sent the only copy of a request, or "" if there may be others.
 // If wary, it believes Host only of a sender that will check the address.
 func (s *Server) soleSender(x *exchange, wary bool) string {
-	for _, name := range signsOfResending {
-		if len(x.header(name)) > 0 {
-			return ""
-		}
+	if x.showsResending() {
+		return ""
 	}
 	if vouched := x.header("Fletch-No-Resend"); len(vouched) > 0 {
 		return strings.TrimLeft(string(vouched), anyAddress)
+	}
+	if standing := s.claim(x); standing == attempts.First {
+		return string(attempts.Dialled(x.header(attempts.Header)))
+	} else if standing != 0 {
+		return ""
 	}
 	if comparesAddress := len(x.header("Fletch-Target")) > 0; wary && !comparesAddress {
 		return ""
@@ -98,6 +110,29 @@ func (s *Server) soleSender(x *exchange, wary bool) string {
 		return host
 	}
 	return ""
+}
+
+func (x *exchange) showsResending() bool {
+	return slices.ContainsFunc(signsOfResending, func(name string) bool { return len(x.header(name)) > 0 })
+}
+
+// claim has the request's attempt judged, once. It returns 0 if there is none, or a balancer shows itself and so may choose any proxy.
+func (s *Server) claim(x *exchange) attempts.Standing {
+	if x.claim.Standing != 0 || x.reads() {
+		return x.claim.Standing
+	}
+	if header := x.header(attempts.Header); len(header) > 0 && !x.showsResending() && len(x.header("Fletch-No-Resend")) == 0 {
+		x.claim = s.attempts.Claim(s.backend.Atlas(), header)
+	}
+	return x.claim.Standing
+}
+
+// checkCopy stops a copy that must not run, since another may be called refused.
+func (s *Server) checkCopy(x *exchange) *problem.Problem {
+	if s.claim(x) != attempts.Barred {
+		return nil
+	}
+	return problem.Unavailable.Because("this attempt has come before, or was sent to another proxy's --advertise-url. A balancer at such an address must add Via")
 }
 
 // isOwnAddress reports whether a Host header names the socket at which a request arrived.

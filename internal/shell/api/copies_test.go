@@ -51,6 +51,48 @@ func TestOnlyARequestThatCameStraightIsToldRefused(t *testing.T) {
 	}
 }
 
+// advertise puts the server's address in the atlas, without which Fletch's clients get no proof of a refusal.
+func (h *harness) advertise() {
+	h.edit(func(a *atlas.Atlas) { a.Proxies[0].URL = "http://" + h.addr })
+}
+
+func TestAnAttemptRunsOnlyAsTheFirstCopyAtItsOwnProxy(t *testing.T) {
+	h := start(t, Config{})
+	h.advertise()
+	_, port, _ := net.SplitHostPort(h.addr)
+	for i, c := range []struct {
+		attempt, header string
+		fail            object.Status
+		status          int
+		outcome         client.Outcome
+	}{
+		{h.addr + " ran", "Accept: */*", 0, 200, ""},
+		{h.addr + " ran", "Accept: */*", object.Unavailable, 503, client.Unknown},
+		{h.addr + " ran", "Authorization: Bearer revoked", 0, 401, client.Unknown},
+		{h.addr + " refused", "Accept: */*", object.Unavailable, 503, client.Refused},
+		{h.addr + " refused", "Accept: */*", 0, 503, client.Unknown},
+		{h.addr + " stopped early", "Authorization: Bearer revoked", 0, 401, client.Refused},
+		{h.addr + " stopped early", "Accept: */*", 0, 503, client.Unknown},
+		{"seoul another's", "Accept: */*", 0, 503, client.Unknown},
+		{"seoul another's", "Via: 1.1 nginx", 0, 200, ""},
+		{"seoul another's", "Fletch-No-Resend: seoul", 0, 200, ""},
+		{"localhost:" + port + " nobody's", "Accept: */*", 0, 200, ""},
+		{"localhost:" + port + " nobody's", "Accept: */*", object.Unavailable, 503, client.Unknown},
+	} {
+		h.play(script{fail: c.fail})
+		path := fmt.Sprint("/v1/objects/k", i)
+		r := h.send("PUT "+path, "1", "Fletch-Attempt: "+c.attempt, "Fletch-Target: "+path, "Idempotency-Key: "+client.NewID(), c.header)
+		proved := r.problem.SureFor == h.addr && r.problem.SureWithin != nil
+		if r.StatusCode != c.status || r.problem.Outcome != c.outcome || proved != (c.outcome == client.Refused) {
+			t.Errorf("%+v got %d %s", c, r.StatusCode, r.body)
+		}
+		h.play(script{})
+		if stored := h.send("GET "+path, "").StatusCode == 200; stored != (c.status == 200) {
+			t.Errorf("%+v has run: %t", c, stored)
+		}
+	}
+}
+
 func TestBehindABalancerARefusalIsTrueOfEveryCopy(t *testing.T) {
 	h := start(t, Config{})
 	l := h.login(admin.MaxLimit, 0)

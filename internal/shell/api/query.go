@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"net/http"
 	"net/url"
@@ -104,7 +105,7 @@ func (s *Server) checkInputs(x *exchange, r *route) *problem.Problem {
 		return nil
 	}
 	takes := inputIndex[[2]string{r.method, r.pattern}]
-	if p := x.checkTarget(); p != nil {
+	if p := cmp.Or(x.checkTarget(), s.checkCopy(x)); p != nil {
 		return p
 	}
 	if p := x.checkQuery(takes.query); p != nil {

@@ -53,6 +53,7 @@ func TestRecoveryIsDescribedFromStartToEnd(t *testing.T) {
 // A thief can raise the alarm too, so she must not be able to prevent a recovery.
 func TestASecondClusterIsShownAndBarsARecoveryUnlessOverridden(t *testing.T) {
 	h := start(t, Config{SecondCluster: func() object.ProxyID { return 2 }})
+	h.advertise()
 	c, ctx := h.client(adminSecret), t.Context()
 	status, err := c.Status(ctx)
 	if must(t, err); len(status.Outages) == 0 || status.Outages[0].Cause != "second_cluster" {

@@ -26,6 +26,8 @@ type Problem struct {
 	SureFor  string          `json:"sure_for,omitempty"` // see copies.go in package api
 	ID       string          `json:"id,omitempty"`
 	Versions json.RawMessage `json:"versions,omitempty"`
+	// SureWithin, in milliseconds, is the age under which the attempt must be for SureFor to hold.
+	SureWithin *int64 `json:"sure_within_ms,omitempty"`
 	// Unreached are the shelves that keep a revocation from being confirmed.
 	Unreached []object.ShelfID `json:"unreached_shelves,omitempty"`
 	client.CallContext
