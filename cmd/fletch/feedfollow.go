@@ -53,6 +53,7 @@ PostgreSQL's password may be in $PGPASSWORD or ~/.pgpass.`,
 		if err := f.check(); err != nil {
 			return err
 		}
+		cmd.SetOut(follow.Pin(cmd.OutOrStdout()))
 		var feed client.Feed
 		err := f.Prepare(ctx, func() (err error) {
 			feed, err = findFeed(ctx, c, f.Feed)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,8 +18,8 @@ import (
 
 // File is a Destination that has each line once, in whichever file is at its path.
 //
-// A page takes four steps. It is announced beside the cursor, it is written and synced, the path is found to lead to the
-// file still, and the cursor moves. So the cursor never passes a line that was not at the path, and after a crash only an
+// A page takes four steps. It is announced beside the cursor, it is written, the path is found to lead to the file still,
+// and after a sync the cursor moves. So the cursor never passes a line that was not at the path, and after a crash only an
 // announced page is cut off. Whoever renames the file after the third step has the page. If it was renamed before, the page
 // is taken back and goes to the next file. Only a copy that was made in between has it as well.
 type File struct {
@@ -74,10 +75,16 @@ func (f *File) Resume(context.Context) (string, error) {
 	return f.tell(f.align(false))
 }
 
+// createPause lets logrotate create the next file, since it would move one aside that the follower had made first.
+const createPause = 100 * time.Millisecond
+
 // align makes the file at the path end at the cursor, or says why it cannot. It then changes nothing, so that the next run says the same.
 func (f *File) align(acceptLoss bool) error {
 	info, err := f.file.Stat()
 	if err == nil && !isAt(f.path, info) {
+		if _, err := os.Stat(f.path); err != nil {
+			time.Sleep(createPause)
+		}
 		if err = f.open(); err == nil {
 			info, err = f.file.Stat()
 		}
@@ -168,9 +175,12 @@ func (f *File) keep(step *Step) error {
 		return err
 	}
 	next.ending, next.Head = before.after(text), nil
-	written, err := f.file.Write(text)
+	written, err := f.write(text)
 	if err == nil {
-		err = f.commit(next)
+		err = f.file.Sync()
+	}
+	if err == nil {
+		err = f.save(next)
 	}
 	if err == nil {
 		return nil
@@ -191,19 +201,23 @@ func (f *File) announce(text []byte) error {
 	return f.save(next)
 }
 
-// commit moves the cursor past a page that has been written, if that is where it belongs.
-func (f *File) commit(next linesState) error {
-	if err := f.file.Sync(); err != nil {
-		return err
+// write adds a page between two looks at the path. No sync comes between them, so a rotation seldom does.
+func (f *File) write(text []byte) (written int, err error) {
+	if err := f.checkRotation(f.state.Bytes); err != nil {
+		return 0, err
 	}
+	if written, err = f.file.Write(text); err != nil {
+		return written, err
+	}
+	return written, f.checkRotation(f.state.Bytes + int64(written))
+}
+
+func (f *File) checkRotation(length int64) error {
 	info, err := f.file.Stat()
-	if err != nil {
-		return err
-	}
-	if !isAt(f.path, info) || info.Size() < next.Bytes {
+	if err == nil && (!isAt(f.path, info) || info.Size() < length) {
 		return errRotated
 	}
-	return f.save(next)
+	return err
 }
 
 // takeBack cuts off a page that has failed, since the file may be moved away before the next start. The file may have been emptied under it.
@@ -212,8 +226,10 @@ func (f *File) takeBack(written int, before linesState) error {
 	if err != nil {
 		return err
 	}
-	if err := f.cutAt(max(min(before.Bytes, info.Size()-int64(written)), 0)); err != nil {
-		return err
+	if written > 0 {
+		if err := f.cutAt(max(min(before.Bytes, info.Size()-int64(written)), 0)); err != nil {
+			return err
+		}
 	}
 	return f.save(before)
 }

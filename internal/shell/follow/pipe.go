@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 )
 
 // Pipe is a Destination that writes a page and then saves its cursor, if it is told where. So after a crash that page may come again.
@@ -19,9 +20,15 @@ type Pipe struct {
 
 // ToPipe takes a source, which says in any words which changes these are, and must be the same in each run.
 func ToPipe(out io.Writer, statePath, source string) (*Pipe, error) {
-	file, _ := out.(*os.File)
-	p := &Pipe{out: out, redirected: redirectionOf(file)}
-	return p, p.load(statePath, source, file)
+	p := &Pipe{out: Pin(out)}
+	r, isFile := p.out.(*redirection)
+	if !isFile {
+		return p, p.load(statePath, source, nil)
+	}
+	if !r.deleted || statePath != "" { // without a cursor nothing is passed over, and some programs collect output so
+		p.redirected = r
+	}
+	return p, p.load(statePath, source, r.File)
 }
 
 // Resume implements Destination.
@@ -88,32 +95,37 @@ func (p *Pipe) Close() error {
 
 // redirection is a file that somebody else has opened as standard output. A follower cannot begin the next, so it stops when this one goes.
 type redirection struct {
-	file *os.File
+	*os.File
 	// path is where it was at the start, or else the name of the descriptor, which shows only that it has not been deleted.
-	path string
+	path    string
+	deleted bool // at the start
 	// written is of the last page.
 	written ending
 }
 
-// redirectionOf is nil for a file without a name, which is read through its descriptor.
-func redirectionOf(file *os.File) *redirection {
-	if file == nil {
-		return nil
+// nameless matches what Linux calls the files that have never had a name. Whoever has made one reads it through a descriptor.
+var nameless = regexp.MustCompile(`(/#\d+|^/memfd:.*) \(deleted\)$`)
+
+// Pin notes where an output is, if it is a file. Call it before any wait, since the file may be moved meanwhile.
+func Pin(out io.Writer) io.Writer {
+	file, isFile := out.(*os.File)
+	if !isFile {
+		return out
 	}
+	path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd()))
 	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() || isDeleted(info) {
-		return nil
+	if err != nil || !info.Mode().IsRegular() || nameless.MatchString(path) {
+		return out
 	}
-	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd()))
-	if err != nil || !isAt(path, info) {
+	if !isAt(path, info) && !isDeleted(info) { // as from a container, or as another user
 		path = fmt.Sprint("/dev/fd/", file.Fd())
 	}
-	return &redirection{file: file, path: path}
+	return &redirection{File: file, path: path, deleted: isDeleted(info)}
 }
 
 // write goes to the file's end, or one that was opened with > and then emptied would begin with a run of zeros.
 func (r *redirection) write(text []byte) error {
-	start, err := r.file.Seek(0, io.SeekEnd)
+	start, err := r.Seek(0, io.SeekEnd)
 	if err != nil {
 		return err
 	}
@@ -121,13 +133,13 @@ func (r *redirection) write(text []byte) error {
 		r.written = ending{Bytes: start}
 	}
 	r.written = r.written.after(text)
-	_, err = r.file.Write(text)
-	return errors.Join(err, r.file.Sync())
+	_, err = r.Write(text)
+	return errors.Join(err, r.Sync())
 }
 
 // check reports each loss once.
 func (r *redirection) check() (lost bool, _ error) {
-	info, err := r.file.Stat()
+	info, err := r.Stat()
 	switch {
 	case err != nil:
 		return false, err

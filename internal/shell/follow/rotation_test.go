@@ -165,7 +165,10 @@ func TestNoLineIsLostToARotationWithinItsPage(t *testing.T) {
 	must(t, err)
 	seen, rotations := map[string]bool{}, make(chan struct{}, 1)
 	rotate := func() {
-		_ = os.Rename(path, path+".1") // the follower may have yet to make the next
+		_ = os.Rename(path, path+".1")
+		if next, err := os.OpenFile(path, os.O_CREATE, 0o600); err == nil {
+			_ = next.Close()
+		}
 		for _, key := range keysIn(path + ".1") {
 			seen[key] = true
 		}
@@ -224,6 +227,20 @@ func TestAFollowerStopsWhenItsRedirectedOutputGoes(t *testing.T) {
 			}
 			must(t, keepKey(t, p, "c"))
 		})
+	}
+}
+
+func TestNoCursorMovesIfTheOutputWasDeletedBeforeTheStart(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "orders.jsonl")
+	out, err := os.Create(path)
+	must(t, errors.Join(err, os.Remove(path)))
+	defer out.Close()
+	for _, cursor := range []string{"", path + ".cursor"} {
+		p, err := ToPipe(out, cursor, "the test")
+		must(t, err)
+		if err := keepKey(t, p, "a"); (err == nil) != (cursor == "") {
+			t.Errorf("with the cursor %q it ends with %v", cursor, err)
+		}
 	}
 }
 
