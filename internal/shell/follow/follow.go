@@ -59,6 +59,10 @@ type Follower struct {
 	UntilCaughtUp bool
 	// Note is told what an operator should know.
 	Note func(format string, args ...any)
+
+	// unkept is the first step from no cursor, until the destination has kept it. To ask for another would abandon
+	// a snapshot, which holds its place in the cluster for a minute, or move a start from now.
+	unkept *Step
 }
 
 // Passing marks an error of a destination after which it is worth trying again.
@@ -148,6 +152,13 @@ func (f *Follower) follow(ctx context.Context, fresh *bool) (err error) {
 	if *fresh {
 		read.Cursor, read.From = "", client.FromSnapshot
 	}
+	if read.Cursor == "" && f.unkept != nil {
+		if err := f.To.Keep(ctx, *f.unkept); err != nil {
+			return err
+		}
+		read.Cursor, *fresh = f.unkept.Cursor, false
+	}
+	f.unkept = nil
 	begins := read.Cursor == ""
 	for page, err := range Pages(ctx, f.Cluster, f.Feed, read, f.UntilCaughtUp, f.Note) {
 		if err != nil && (len(page.Gaps) == 0 || f.OnGap != Continue) {
@@ -155,7 +166,11 @@ func (f *Follower) follow(ctx context.Context, fresh *bool) (err error) {
 		} else if err != nil {
 			f.Note("%v; going on", err)
 		}
-		if err := f.To.Keep(ctx, Step{page, begins && page.Snapshot}); err != nil {
+		step := Step{page, begins && page.Snapshot}
+		if err := f.To.Keep(ctx, step); err != nil {
+			if begins && passes(err) {
+				f.unkept = &step
+			}
 			return err
 		}
 		begins, *fresh = false, false

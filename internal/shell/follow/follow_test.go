@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,5 +67,43 @@ func TestAFollowerWaitsForAServerThatItHasNeverReached(t *testing.T) {
 	}
 	if _, err := table.Resume(t.Context()); !errors.As(err, new(Passing)) {
 		t.Errorf("it ends with %v", err)
+	}
+}
+
+// stuck is a destination whose first steps fail.
+type stuck struct {
+	*Pipe
+	failures int
+}
+
+func (s *stuck) Keep(ctx context.Context, step Step) error {
+	if s.failures > 0 {
+		s.failures--
+		return Passing{errSilent}
+	}
+	return s.Pipe.Keep(ctx, step)
+}
+
+func TestAFollowerThatIsStuckTakesOneSnapshot(t *testing.T) {
+	var snapshots atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var read client.FeedRead
+		if err := json.NewDecoder(r.Body).Decode(&read); err == nil && read.From == client.FromSnapshot {
+			snapshots.Add(1)
+			_, _ = io.WriteString(w, `{"cursor":"begun","snapshot":true}`)
+		} else {
+			_, _ = io.WriteString(w, `{"cursor":"whole","caught_up":true}`)
+		}
+	}))
+	defer proxy.Close()
+	c, err := client.New(client.Config{URLs: []string{proxy.URL}})
+	must(t, err)
+	var out bytes.Buffer
+	lines, _ := ToPipe(&out, "", "") // without a file it cannot fail
+	f := Follower{Cluster: c, Feed: "f", To: &stuck{lines, 2}, UntilCaughtUp: true, Note: t.Logf}
+	f.Read.From = client.FromSnapshot
+	must(t, f.Run(t.Context()))
+	if snapshots.Load() != 1 || out.String() != `{"snapshot":"begin"}`+"\n"+`{"snapshot":"end"}`+"\n" {
+		t.Errorf("it takes %d, and writes %s", snapshots.Load(), &out)
 	}
 }
