@@ -60,7 +60,13 @@ func ToPostgres(url, table, source string, keep time.Duration) (*Table, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	config.RuntimeParams["client_encoding"] = "UTF8" // or the server would take our bytes for its own encoding
+	config.RuntimeParams["client_encoding"] = "UTF8"                    // or the server would take our bytes for its own encoding
+	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement { // a pooler gives each transaction any session, which lacks named statements or has them already
+		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	}
+	if config.ValidateConnect == nil { // a standby is passed over for the URL's next host
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, time.Minute)
 	return &Table{Patience: time.Minute, config: config, name: table, source: source, forgetAfter: 2*keep + time.Hour}, nil
 }
@@ -200,7 +206,7 @@ func (t *Table) Keep(ctx context.Context, step Step) error {
 	if said, ok := errors.AsType[*pgconn.PgError](err); ok && said.Code == noSuchTable {
 		return Passing{t.judge(err)} // Resume sees to it
 	} else if err != nil {
-		return t.judge(err)
+		return t.judge(t.nameCulprit(ctx, &step, err))
 	}
 	t.cursor, t.inSnapshot, t.whole, t.timeouts = step.Cursor, step.Snapshot, true, 0
 	return nil
