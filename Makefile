@@ -10,14 +10,11 @@ MODULES := . client lab test
 # $(call sources,PATTERNS) lists the repository's files that match, committed or not.
 sources = $(wildcard $(shell git ls-files -co --exclude-standard -- $(foreach pattern,$(1),'$(pattern)')))
 
-# The modules are tested side by side, one for every four processors. Go already runs a module's packages in parallel.
 PROCESSORS := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-TEST_JOBS ?= $(shell n=$(PROCESSORS); echo $$((n < 8 ? 1 : n / 4)))
 # Tests of real processes mostly wait, so even two processors can run four at once.
 TEST_PARALLEL ?= $(shell n=$(PROCESSORS); echo $$((n < 4 ? 4 : n)))
-MODULE_TESTS := $(addprefix test-,$(MODULES))
 
-.PHONY: build dev compare figures test test-all $(MODULE_TESTS) audit promises clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
+.PHONY: build dev compare figures audit promises clients bundle alerts monitoring race lint generate generated spec fuzz sim coverage rotation upgrade golden mutation clean
 
 COMMIT = $(shell git describe --always --abbrev=12 --dirty=+changes --exclude '*' 2>/dev/null)
 
@@ -40,36 +37,55 @@ formatted:
 hook:
 	git config core.hooksPath tools/hooks
 
-# make test must end within ten minutes on two cores, compiling included. So it leaves the heaviest tests, and go vet, to test-all.
-TEST_FLAGS := -timeout 30m
-test: TEST_FLAGS := -short -vet=off -timeout 10m
-test test-all:
-	@$(MAKE) --no-print-directory --keep-going -j $(TEST_JOBS) $(MODULE_TESTS) TEST_FLAGS='$(TEST_FLAGS)'
-
-$(MODULE_TESTS): test-%:
-	go test -C $* -parallel $(TEST_PARALLEL) $(TEST_FLAGS) ./...
-
-# CI runs `make test`, and then the parts below, which have all that it leaves out. They skip go vet, which the linter includes.
-.PHONY: test-simulated test-rest test-e2e
-
-# $(call folders,PATTERN) lists the folders that have a test file with such a line.
-folders = $(patsubst %/,%,$(sort $(dir $(shell git grep --untracked -l '$(1)' -- '*_test.go'))))
-# Only these have tests that -short leaves out or shortens. The audit has its own target, and race-client runs all of the client.
-SHORTENED = $(filter-out audit/% client client/% test/e2e,$(call folders,testing\.Short()))
+# The folders of all packages of those modules.
+PACKAGES = $(patsubst github.com/halden-market/fletch/%,%,$(foreach module,$(MODULES),$(shell go list -C $(module) -find ./...)))
 # These start no process and wait for no real time, so they can make do with time that is left over.
 SIMULATED := internal/core/% internal/sim internal/sim/% library/% lab/timed lab/experiments/% test/story
-
 # $(call in_module,MODULE,FOLDERS) names those of the folders that are in a module, as that module does.
-in_module = $(if $(filter .,$(1)),$(addprefix ./,$(filter-out lab/% test/%,$(2))),$(patsubst $(1)/%,./%,$(filter $(1)/%,$(2))))
-# $(call test_folders,FOLDERS) tests them, with their modules side by side.
-test_folders = printf '%s\n' $(foreach module,test . lab,$(if $(call in_module,$(module),$(1)),\
-	"go test -C $(module) -count 1 -vet=off -parallel $(TEST_PARALLEL) $(TEST_FLAGS) $(call in_module,$(module),$(1)) || exit 1")) | xargs -d '\n' -n 1 -P 0 sh -c
+in_module = $(if $(filter .,$(1)),$(addprefix ./,$(filter-out client client/% lab/% test/%,$(2))),$(patsubst $(1)%,.%,$(filter $(1) $(1)/%,$(2))))
+# $(call test_folders,FLAGS,FOLDERS) tests them, with their modules side by side. It skips go vet, which the linter includes.
+test_folders = printf '%s\0' $(foreach module,$(MODULES),$(if $(call in_module,$(module),$(2)),\
+	"go test -C $(module) -vet=off -timeout 30m -parallel $(TEST_PARALLEL) $(1) $(call in_module,$(module),$(2)) || exit 1")) | xargs -0 -n 1 -P 4 sh -c
+
+.PHONY: test test-build short-real short-simulated long-tests test-all test-simulated test-rest test-e2e
+
+# make test must end within ten minutes on two cores, and over half of that is compiling. journal/the-gate.md has the figures.
+# It builds without C, as a release does, and without a debugger's tables. Compiler and simulations yield to the tests that have real clocks.
+SHORT_BUILD = CGO_ENABLED=0 GOFLAGS="$(GOFLAGS) -gcflags=all=-dwarf=false '-toolexec=nice env GOGC=400'"
+test: test-build
+	@$(SHORT_BUILD) $(MAKE) --no-print-directory --keep-going -j short-real short-simulated
+
+test-build:
+	$(SHORT_BUILD) go build ./...
+	$(SHORT_BUILD) go build -o bin/test/ ./cmd/fletch
+
+short-real: export FLETCH_BINARY := $(CURDIR)/bin/test/fletch
+short-real:
+	@$(call test_folders,-short -count 1,$(filter-out $(SIMULATED),$(PACKAGES)))
+
+short-simulated: export GOGC := 400
+short-simulated:
+	@$(call test_folders,-short -exec nice -skip '^($(LONG_TESTS))\$$',$(filter $(SIMULATED),$(PACKAGES)))
+
+# Few simulations are long, but together they are. make test leaves out those of test/long.txt, which this measures again.
+LONG_TESTS = $(shell cut -d ' ' -f 2 test/long.txt | paste -sd '|' -)
+long-tests:
+	tools/long-tests.sh $(filter $(SIMULATED),$(PACKAGES)) >test/long.txt
+
+test-all:
+	@status=0; $(foreach module,$(MODULES),go test -C $(module) -timeout 30m -parallel $(TEST_PARALLEL) ./... || status=1; ) exit $$status
+
+# CI runs `make test`, and then the three targets below, which have all that it leaves out.
+# $(call folders,PATTERN) lists the folders that have a test file with such a line.
+folders = $(patsubst %/,%,$(sort $(dir $(shell git grep --untracked -l '$(1)' -- '*_test.go'))))
+# Only these have tests that it leaves out or shortens. The audit has its own target, and race-client runs all of the client.
+SHORTENED = $(filter-out audit/% client client/% test/e2e,$(sort $(call folders,testing\.Short()) $(shell cut -d ' ' -f 1 test/long.txt)))
 
 test-simulated:
-	@$(call test_folders,$(filter $(SIMULATED),$(SHORTENED)))
+	@$(call test_folders,-count 1,$(filter $(SIMULATED),$(SHORTENED)))
 
 test-rest:
-	@$(call test_folders,$(filter-out $(SIMULATED),$(SHORTENED)))
+	@$(call test_folders,-count 1,$(filter-out $(SIMULATED),$(SHORTENED)))
 
 # With the slow tests. A cluster mostly waits, and keeps less than one processor busy.
 test-e2e:
@@ -81,11 +97,9 @@ RACES := $(addprefix race-,$(MODULES))
 race: race-modules race-stories
 race-modules: $(RACES)
 
-NOT_STORIES = $(patsubst github.com/halden-market/fletch/%,%,$(shell go list -C test ./... | grep -v '/story$$'))
-
 # The timeout only ends a hang. The simulator's package has taken 20 minutes on a busy machine.
 $(RACES): race-%:
-	go test -C $* -race -vet=off -timeout 40m $(if $(filter test,$*),$(call in_module,test,$(NOT_STORIES)),./...)
+	go test -C $* -race -vet=off -timeout 40m $(if $(filter test,$*),$(call in_module,test,$(filter-out test/story,$(PACKAGES))),./...)
 
 # The part of race-. that has goroutines, and is quick.
 race-shell:
@@ -339,8 +353,9 @@ modules:
 
 # Fills Go's cache while the whole machine is free for that. Otherwise each lane would compile the same packages, on few processors.
 compiled:
-	@printf '%s\n' '. -race ./internal/shell/...' 'client -race ./...' '. ./...' 'client ./...' 'lab ./...' 'test ./...' 'test -tags slow ./e2e' 'test/monitoring .' | \
-		xargs -L 1 -P 0 sh -c 'go list -C "$$0" -test -export "$$@" >/dev/null'
+	@$(call compile,'. -race ./internal/shell/...' 'client -race ./...' 'test -tags slow ./e2e' 'test/monitoring .' $(MODULES:%='% ./...')) & \
+	export $(SHORT_BUILD); $(call compile,$(MODULES:%='% ./...')) && wait $$!
+compile = printf '%s\n' $(1) | xargs -L 1 -P 0 sh -c 'go list -C "$$0" -test -export "$$@" >/dev/null'
 
 clean:
 	rm -rf bin out

@@ -240,6 +240,9 @@ func TestRefusalsAreForgottenOnceTheirTurnHasPassed(t *testing.T) {
 // A holder answers 50 operations a second, and spreads the rest over turns. For a minute it is offered
 // several times as much, through one client or through a new one for each operation, which learns nothing.
 func TestHoldingBackSparesRefusalsAndCostsNoAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	// With the race detector and several threads, Go 1.26 has crashed in running the timers of this bubble.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const gap = time.Second / 50

@@ -16,10 +16,10 @@ import (
 )
 
 // byHand are the targets that CI does not run, because they check nothing.
-var byHand = strings.Fields("bugs bundle clean compare coverage dev figures generate golden hook keep rules")
+var byHand = strings.Fields("bugs bundle clean compare coverage dev figures generate golden hook keep long-tests rules")
 
 // umbrellas are the targets that CI runs in parts, or from the recipe of another. TestCIRunsEveryTest shows that the parts are complete.
-var umbrellas = strings.Fields("modules next-release packages quiet race race-modules release root sim slow test-. test-all test-client test-lab test-test upgrade")
+var umbrellas = strings.Fields("modules next-release packages quiet race race-modules release root short-real short-simulated sim slow test-all upgrade")
 
 func stages(t *testing.T, script string) []string {
 	return strings.Fields(output(t, "bash", script, "--list"))
@@ -83,6 +83,7 @@ type goTest struct {
 	packages []string // from the repository's root; one may end in "..."
 	tags     []string
 	names    *regexp.Regexp
+	skipped  []string // a list of names, and no other pattern
 	short    bool
 	// onlyTagged leaves out the tests that need none of the tags.
 	onlyTagged bool
@@ -97,6 +98,7 @@ func parseGoTest(command string) goTest {
 		return ""
 	}
 	run := goTest{tags: strings.Split(value("-tags"), ","), names: regexp.MustCompile(value("-run")), short: slices.Contains(words, "-short")}
+	run.skipped = strings.Split(strings.Trim(value("-skip"), `^()\$`), "|")
 	run.onlyTagged = words[0] == "--only-tagged"
 	if slices.Contains(words, "-race") {
 		run.tags = append(run.tags, "race")
@@ -126,7 +128,7 @@ func (f testFunction) isChosenBy(run goTest) bool {
 		top, wild := path.Dir(pattern), path.Base(pattern) == "..."
 		return pattern == folder || wild && moduleOf(top) == moduleOf(folder) && (top == "." || strings.HasPrefix(folder+"/", top+"/"))
 	}
-	if run.short && f.heedsShort || !slices.ContainsFunc(run.packages, has) || !run.names.MatchString(f.name) {
+	if run.short && f.heedsShort || !slices.ContainsFunc(run.packages, has) || !run.names.MatchString(f.name) || slices.Contains(run.skipped, f.name) {
 		return false
 	}
 	return f.isCompiledWith(run.tags) && (!run.onlyTagged || !f.isCompiledWith(nil))

@@ -27,11 +27,13 @@ func goTests(t *testing.T, target string) []string {
 func TestMakeTestIsShortAndTestAllLeavesNothingOut(t *testing.T) {
 	for target, short := range map[string]bool{"test": true, "test-all": false} {
 		runs := goTests(t, target)
-		if len(runs) != 4 {
-			t.Errorf("make %s should test four modules, and runs %q", target, runs)
+		for _, module := range []string{".", "client", "lab", "test"} {
+			if !slices.ContainsFunc(runs, func(run string) bool { return strings.HasPrefix(run, "go test -C "+module+" ") }) {
+				t.Errorf("make %s should test the module %s, and runs %q", target, module, runs)
+			}
 		}
 		for _, run := range runs {
-			if strings.Contains(run, " -short") != short || !short && strings.Contains(run, "-vet") {
+			if strings.Contains(run, " -short") != short || !short && (strings.Contains(run, "-vet") || strings.Contains(run, "-skip")) {
 				t.Errorf("make %s runs %s", target, run)
 			}
 		}
