@@ -19,7 +19,7 @@ import (
 var byHand = strings.Fields("bugs bundle clean compare coverage dev figures generate golden hook keep long-tests rules")
 
 // umbrellas are the targets that CI runs in parts, or from the recipe of another. TestCIRunsEveryTest shows that the parts are complete.
-var umbrellas = strings.Fields("modules next-release packages quiet race race-modules release root short-real short-simulated sim slow test-all upgrade")
+var umbrellas = strings.Fields("modules next-release old-clients packages quiet race race-modules release root short-real short-simulated sim slow test-all upgrade")
 
 func stages(t *testing.T, script string) []string {
 	return strings.Fields(output(t, "bash", script, "--list"))
