@@ -10,12 +10,16 @@ Found by: CI, which failed once in `TestScripts/an_ID_after_a_recovery`
 - In 21 runs a detour took the call to the two voters before the kill. The recovery kept it, and the retry rightly got the call's own answer. A pause of half a second before the kill showed this in four runs of four.
 - In 2 runs no shelf was stranded. The script chose its victims five seconds early, and a young cluster still changes its voters: it did so in that time in 7 of 90 later runs.
 
-**Fix.** The victims are chosen just before the call. The script reads `first` to learn whether the call was lost. If it was, the demand is as before. If not, the retry must get exactly the first answer and change nothing, and the case is staged again, on up to six clusters. A wrong answer fails at once, and only a run that lost the call passes.
+**The first fix was a retry.** The script read `first` to learn whether the call was lost, and otherwise staged the case again, on up to six clusters of 85 s each. It passed 90 of 90 runs, of which eight needed more than one cluster, and one four.
+We had thought that no cut could be certain, since a relay's TCP would deliver the call once the two voters were back.
 
-`TestScripts` now repeats a failed script's output beside its verdict.
+**Fix.** The loss is now staged so that it must happen:
+- The two survivors are cut off from everybody, so no detour exists. They return at new addresses, which ends every old connection.
+- The call is made only once the cluster has missed them, and the shelf still has the same voters. It does not move a short shelf's voters by choice, and `--replace-after 1h` keeps it from repairing.
+- The counters are first written while two other voters are paused, so both survivors have them.
 
-**Options.** Accepting either answer would let the test pass without its case. Cutting the two voters off from everyone would not be certain either, since a relay's TCP would deliver the call once they were back.
+The verdict is the original one, with no second chance. `TestScripts` repeats a failed script's output beside its verdict.
 
-**Test.** `test/operators/id_runs_twice.py 70` passed 90 of 90 runs on the same two cores. Eight needed more than one cluster, and one needed four.
+**Options.** Accepting either answer would let the test pass without its case.
 
-**Cost.** About 85 s for each further cluster, beside longer scripts. The product is unchanged.
+**Test.** `test/operators/id_runs_twice.py`. The product is unchanged.
