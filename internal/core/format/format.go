@@ -25,7 +25,7 @@ import (
 type Version uint16
 
 const (
-	// Oldest is the lowest version that this build can keep to. It reads the data of all earlier ones.
+	// Oldest is the lowest version that this build can keep to. It refuses the data folder of a cluster at an earlier one.
 	Oldest Version = 1
 	// Newest is the highest that it can read. A new cluster starts there.
 	Newest Version = 4
