@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/shell/diagnosis"
 	"github.com/halden-market/fletch/internal/shell/place"
 )
 
@@ -81,7 +83,10 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budg
 	}
 	defer cluster.StopStrays()
 	defer cluster.Stop()
+	opening, opened := context.WithCancel(ctx)
+	go reportOldDisks(opening, cluster.Processes()[0])
 	shops, err := openDev(ctx, cluster, options)
+	opened()
 	if err != nil {
 		return err
 	}
@@ -94,6 +99,16 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budg
 	}
 	<-ctx.Done()
 	return nil
+}
+
+// reportOldDisks says why a cluster does not open, if its folder has been copied. Its user has no token yet to ask with.
+func reportOldDisks(ctx context.Context, p *dev.Process) {
+	for ; ctx.Err() == nil; time.Sleep(time.Second) {
+		if status, err := p.Status(ctx); err == nil && len(status.Outages) > 0 && status.Outages[0].Cause == string(diagnosis.OldDisks) {
+			fmt.Fprintln(os.Stderr, status.Outages[0].Problem, status.Outages[0].Advice, strings.Join(status.Outages[0].Commands, " "))
+			return
+		}
+	}
 }
 
 // devShops are the examples that are on a dev cluster.

@@ -202,6 +202,9 @@ func thawWithClient(t *testing.T, clientRan time.Duration) *lostShelf {
 
 // The first case is the bound in docs/guarantees.md. Each of the others lacks one of its conditions.
 func TestAThawedMajorityAnswersOnlyARequestWhoseDateHidesTheFreeze(t *testing.T) {
+	if testing.Short() {
+		t.Skip("make test-all runs this")
+	}
 	t.Run("a client that was frozen with it looks like slow links", func(t *testing.T) {
 		m := thawWithClient(t, 0)
 		m.expect("osaka-1", "a", "1")

@@ -92,6 +92,24 @@ func TestAClusterOnCopiedFilesStaysStoppedThroughRestarts(t *testing.T) {
 	})
 }
 
+// A leader among the copies could commit nothing, but its term would outrank the logs that come back.
+func TestCopiesLoseNothingOfTheNewerDisksThatReturn(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		d.copyFilesOf(d.voters...)
+		witness := d.writeWithOneWitness()
+		newer := copyDisks(s)
+		voters := d.voters
+		d.voters = append(slices.Clone(voters), witness)
+		d.restore()
+		s.Advance(15 * time.Second)
+		d.voters, d.rollBack = voters[:4], newer
+		d.restore()
+		s.Advance(15 * time.Second)
+		s.Expect("tokyo-1", d.key, "1")
+	})
+}
+
 // The holder and its neighbour are paused while all others elect a successor, write, and forget both.
 func TestAPausedHolderDoesNotGoOnWithFollowersOnCopiedFiles(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
