@@ -166,6 +166,7 @@ These were written after the fact.
 | [feeds as safe as writes](feeds-as-safe-as-writes.md) | who may give up a copy of a change, and how a reader knows what is missing |
 | [erasure](erasure.md) | how deleted values leave the disks, and why receipts cannot be hurried |
 | [rotated-files](rotated-files.md) | how a follower outlasts logrotate, and when it stops instead |
+| [refused-settings](refused-settings.md) | which settings defeated a promise, and what is refused now |
 | [live-import](live-import.md) | reading CSV without guesses, and writing it beside a sale |
 
 ## What an operation costs

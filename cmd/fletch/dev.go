@@ -23,6 +23,7 @@ import (
 	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
 	"github.com/halden-market/fletch/internal/shell/place"
+	"github.com/halden-market/fletch/internal/shell/server"
 )
 
 func init() { commands = append(commands, newDev) }
@@ -31,6 +32,7 @@ func newDev() *cobra.Command {
 	options := dev.Options{Settings: atlas.DefaultSettings()}
 	var traffic bool
 	var memory budget.Budget
+	var eraseWithin time.Duration
 	cmd := &cobra.Command{
 		Use:     "dev",
 		GroupID: groupRun,
@@ -44,7 +46,12 @@ its addresses, and the command that starts each proxy again.`,
   fletch dev --regions 10 --proxies 4 --placement pull --dir /tmp/ten`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			err := runDev(cmd.Context(), cmd.OutOrStdout(), options, memory, traffic)
+			if text := os.Getenv("FLETCH_ERASE_WITHIN"); text != "" && !cmd.Flags().Changed("erase-within") {
+				if err := cmd.Flags().Set("erase-within", text); err != nil {
+					return fmt.Errorf("FLETCH_ERASE_WITHIN: %w", err)
+				}
+			}
+			err := runDev(cmd.Context(), cmd.OutOrStdout(), options, memory, eraseWithin, traffic)
 			if cmd.Context().Err() != nil {
 				return nil
 			}
@@ -59,20 +66,22 @@ its addresses, and the command that starts each proxy again.`,
 	flags.IntVar(&options.FirstPort, "port", 7101, "where to start looking for free ports")
 	flags.Var(memoryFlag{&memory}, "memory", "the most memory for each proxy, such as 1GiB (default: an equal share of 75% of the machine's)")
 	flags.BoolVar(&traffic, "demo", false, "put demo traffic on the cluster, to watch in the console")
+	addEraseWithinFlag(flags, &eraseWithin)
 	addSettingsFlags(flags, &options.Settings)
 	return cmd
 }
 
-func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budget.Budget, traffic bool) (err error) {
+func runDev(ctx context.Context, out io.Writer, options dev.Options, memory budget.Budget, eraseWithin time.Duration, traffic bool) (err error) {
 	if err := place.Local("--dir", options.Dir); err != nil {
 		return err
 	}
-	if memory == 0 {
-		if memory, err = defaultMemory(max(options.Regions*options.Proxies, 1)); err != nil {
-			return err
-		}
+	if memory, err = memoryOfEach(memory, max(options.Regions*options.Proxies, 1)); err != nil {
+		return err
 	}
-	options.Args = []string{"--memory", fmt.Sprintf("%dMiB", memory>>20)}
+	if err := server.CheckEraseWithin(eraseWithin, options.Settings.Receipts); err != nil {
+		return err
+	}
+	options.Args = []string{"--memory", fmt.Sprintf("%dMiB", memory>>20), "--erase-within", eraseWithin.String()}
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
 	}

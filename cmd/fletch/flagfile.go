@@ -41,6 +41,13 @@ func fillFlags(flags, known *pflag.FlagSet) (err error) {
 		if known.Lookup(name) == nil {
 			return fmt.Errorf("%s: fletch serve has no flag %q", path, name)
 		}
+		switch value.(type) {
+		case string, bool, int64, float64:
+		default: // a list or a table would become text
+			if _, isList := value.([]any); !isList || known.Lookup(name).Value.Type() != "stringSlice" {
+				return fmt.Errorf("%s: %s takes no such value as %v", path, name, value)
+			}
+		}
 		if flag := flags.Lookup(name); flag != nil && !flag.Changed {
 			if err := flags.Set(name, flagText(value)); err != nil {
 				return fmt.Errorf("%s: %w", path, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/erasure"
 	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/server"
@@ -64,7 +65,7 @@ confirm-disk. The cluster takes writes as soon as it has proxies in three region
 			if asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(f)
 			}
-			return f.explain(cmd.OutOrStdout(), o.PlainHTTP)
+			return f.explain(cmd.OutOrStdout(), o.PlainHTTP, erasure.LeastWithin(settings.Receipts))
 		},
 	}
 	o.addProxyFlags(cmd.Flags())
@@ -79,7 +80,7 @@ func initCluster(config *server.Config, settings atlas.Settings, joinFor time.Du
 	if joinFor <= 0 {
 		return nil, fmt.Errorf("--join-token-ttl must be positive, not %v", joinFor)
 	}
-	if err := place.Local("--data", config.Dir); err != nil {
+	if err := cmp.Or(place.Local("--data", config.Dir), config.Check()); err != nil {
 		return nil, err
 	}
 	who, err := config.JoinRequest()
@@ -96,10 +97,13 @@ func initCluster(config *server.Config, settings atlas.Settings, joinFor time.Du
 	}, server.Bootstrap(config.Dir, who, bootstrapConfig)
 }
 
-func (f *initResult) explain(w io.Writer, plain bool) error {
+func (f *initResult) explain(w io.Writer, plain bool, eraseWithin time.Duration) error {
 	more := ""
 	if plain {
 		more = " --plain-http"
+	}
+	if eraseWithin > erasure.DefaultWithin {
+		more += fmt.Sprint(" --erase-within ", eraseWithin)
 	}
 	tokens := "Its tokens are shown only now."
 	if f.AdminToken == "" {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -30,15 +31,27 @@ func (f memoryFlag) Set(text string) error {
 	return nil
 }
 
-// defaultMemory shares three quarters of what the machine has, or its cgroup allows,
-// among some proxies. The rest is for the kernel's sockets and file cache.
-func defaultMemory(proxies int) (budget.Budget, error) {
+// memoryOfEach returns the budget for each of some proxies, given that of the flag. By default they share three quarters of what
+// the machine has, or its cgroup allows. The rest is for the kernel's sockets and file cache.
+func memoryOfEach(given budget.Budget, proxies int) (budget.Budget, error) {
 	bytes, err := memlimit.FromSystem()
-	if err != nil {
+	if err != nil && given == 0 {
 		return 0, fmt.Errorf("cannot tell how much memory there is, so give --memory: %w", err)
+	} else if err != nil {
+		return given, nil
 	}
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		bytes = min(bytes, limit)
 	}
-	return max(budget.Budget(bytes/4*3)/budget.Budget(proxies), budget.Least), nil
+	return fitMemory(given, proxies, bytes)
+}
+
+// fitMemory refuses a budget that a proxy could not reach alive, since it would refuse no write before it is killed.
+func fitMemory(given budget.Budget, proxies int, there uint64) (budget.Budget, error) {
+	each := cmp.Or(given, max(budget.Budget(there/4*3)/budget.Budget(proxies), budget.Least))
+	if uint64(each) > there {
+		return 0, fmt.Errorf("--memory is %s, and at least %s, but the machine or its cgroup allows only %s",
+			humanize.IBytes(uint64(each)), humanize.IBytes(uint64(budget.Least)), humanize.IBytes(there))
+	}
+	return each, nil
 }

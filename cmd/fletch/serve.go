@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/halden-market/fletch/internal/shell/erasure"
-	"github.com/halden-market/fletch/internal/shell/pki"
 	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
@@ -91,7 +89,7 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.TLSNames, "tls-name", nil, "more `hosts` for the certificate from the cluster's authority")
 	flags.Var(memoryFlag{&o.Memory}, "memory", "the most memory to use, such as 4GiB (default: 75% of the machine's or the cgroup's)")
 	flags.IntVar(&o.Limits.Connections, "max-connections", 0, "the most client connections at once (default: 8192 for each GiB of --memory, up to 100000)")
-	flags.DurationVar(&o.EraseWithin, "erase-within", erasure.DefaultWithin, "how long a deleted or overwritten value may stay on its disk")
+	addEraseWithinFlag(flags, &o.EraseWithin)
 	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&o.Tracing.Endpoint, "trace-endpoint", "", "the `URL` of an OpenTelemetry collector, for OTLP over HTTP (default: by OTEL_EXPORTER_OTLP_ENDPOINT, or no traces)")
@@ -101,15 +99,19 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.NoDelays, "no-delays", false, "with --emulate, leave the delays to the network")
 }
 
+func addEraseWithinFlag(flags *pflag.FlagSet, within *time.Duration) {
+	flags.DurationVar(within, "erase-within", erasure.DefaultWithin, "how long a deleted or overwritten value may stay on a disk; it must outlast the cluster's receipts")
+}
+
 func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
-	if o.EraseWithin < time.Minute {
-		return errors.New("--erase-within is at least 1m")
-	}
 	if err := fillFlags(flags, flags); err != nil {
 		return err
 	}
 	if err := place.Existing("--data", o.Dir); err != nil {
 		return err
+	}
+	if least := erasure.LeastWithin(0); o.EraseWithin < least {
+		return fmt.Errorf("--erase-within is at least %v, and more by the time for which the cluster keeps receipts", least)
 	}
 	o.JoinToken = plaintext.Trim(o.JoinToken)
 	if o.joinTokenFile != "" && o.JoinToken == "" {
@@ -117,16 +119,11 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 			return err
 		}
 	}
-	if pki.HostBytes(o.TLSNames) > pki.MostHostBytes {
-		return fmt.Errorf("the hosts of --tls-name have over %d KiB in all: use a wildcard, or --tls-cert", pki.MostHostBytes>>10)
-	}
-	if err := o.Tracing.Check(); err != nil {
+	if o.Memory, err = memoryOfEach(o.Memory, 1); err != nil {
 		return err
 	}
-	if o.Memory == 0 {
-		if o.Memory, err = defaultMemory(1); err != nil {
-			return err
-		}
+	if err := o.Check(); err != nil {
+		return err
 	}
 	out := newLogWriter()
 	o.DrainLog = out.drain

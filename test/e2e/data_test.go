@@ -126,7 +126,7 @@ func forgetful(t *testing.T, args ...string) *cluster {
 
 func TestOldValuesLeaveEveryDiskByThemselves(t *testing.T) {
 	t.Parallel()
-	c := forgetful(t, "--erase-within", "1m")
+	c := forgetful(t, "--erase-within", "91s")
 	deleted, overwritten, kept := c.spread("deleted"), c.spread("overwritten"), c.spread("kept")
 	c.admin().types("txn --delete deleted --put overwritten=1", 0, "")
 	eventually(t, func() error {

@@ -96,7 +96,7 @@ func (c *tightCluster) ranAndMoved(key string, countUp bool) (pairs [idPairs][2]
 // same ID, at any proxy, gets the first outcome again". With random IDs both hold, which is the control.
 func TestIDsThatCountUpAreNotTakenForEachOther(t *testing.T) {
 	t.Parallel()
-	options := dev.Options{Regions: 3, Proxies: 1, Settings: atlas.DefaultSettings(), Args: []string{"--memory", "512MiB"}}
+	options := dev.Options{Regions: 3, Proxies: 1, Settings: atlas.DefaultSettings(), Args: []string{"--memory", "512MiB", "--erase-within", "2h"}}
 	options.Settings.Receipts = time.Hour // in case the machine is slow
 	c := &tightCluster{cluster: start(t, options)}
 	ran := map[bool][idPairs][2]object.OpID{false: c.ranAndMoved("ran-false@osaka", false), true: c.ranAndMoved("ran-true@osaka", true)}

@@ -64,6 +64,7 @@ func TestKeepTheDataOfAnEarlierBuild(t *testing.T) {
 	check(t, os.MkdirAll(keptFolder, 0o755))
 	check(t, os.Mkdir(dir, 0o755))
 	k := &keeper{kept: kept{FirstPort: *keepPort}}
+	t.Setenv("FLETCH_ERASE_WITHIN", (2 * century).String())
 	k.cluster = release{program: *keepFrom}.found(t, k.shape(), "--placement", "pull", "--receipts", century.String())
 	k.api = k.at("osaka-1")
 

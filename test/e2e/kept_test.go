@@ -65,7 +65,7 @@ type exchange struct {
 func (k *kept) shape() dev.Options {
 	settings := atlas.DefaultSettings()
 	settings.Placement, settings.Receipts = pulling().Placement, century
-	return dev.Options{Regions: 3, Proxies: 1, NoDelays: true, FirstPort: k.FirstPort, Settings: settings}
+	return dev.Options{Regions: 3, Proxies: 1, NoDelays: true, FirstPort: k.FirstPort, Settings: settings, Env: []string{"FLETCH_ERASE_WITHIN=" + (2 * century).String()}}
 }
 
 func (k *kept) warehouseAddr() string { return fmt.Sprint("127.0.0.1:", k.FirstPort+19) }

@@ -103,7 +103,7 @@ func (c *cluster) spreadSecret(key string) string {
 func erasure(r *Run) {
 	const within = time.Minute
 	options := size(3, 2, "--receipts", "10s")
-	options.Serve = []string{"--erase-within", within.String()}
+	options.Serve = []string{"--erase-within", "91s"} // the least that is taken, since an ID may be dated a minute ahead. None here is
 	c := r.start(options)
 	c.admin("PUT", "/v1/feeds/customers", `{"prefix":"customer/"}`)
 

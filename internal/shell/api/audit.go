@@ -2,6 +2,9 @@ package api
 
 import (
 	"cmp"
+	"context"
+	"log/slog"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
@@ -18,6 +21,8 @@ func (s *Server) logAct(x *exchange, r *route, p *problem.Problem) {
 	if p != nil {
 		result = p.Code
 	}
-	s.config.Log.Info("command", "do", cmp.Or(x.command.Act.Verb, r.method+" "+r.pattern), "subject", x.command.Act.Subject,
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, "command", 0)
+	line.Add("do", cmp.Or(x.command.Act.Verb, r.method+" "+r.pattern), "subject", x.command.Act.Subject,
 		"by", x.Token.Name, "from", x.RemoteAddr().String(), "result", result)
+	_ = s.config.Log.Handler().Handle(context.Background(), line) // whatever the log's level
 }

@@ -145,8 +145,18 @@ func (s *Service) Run(ctx context.Context) {
 
 // Period is how often a proxy scrubs. It leaves time for a receipt to expire, and then for two scrubs.
 func Period(within, receipts time.Duration) time.Duration {
-	const lead = time.Duration(object.MaxLead) * time.Millisecond
-	return max((within-lead-receipts-receipts/10)/2, within/10)
+	return (within - longestLife(receipts)) / 2
+}
+
+// LeastWithin is the shortest Config.Within that a proxy can keep to.
+func LeastWithin(receipts time.Duration) time.Duration {
+	const scrubs = 2 * shortestRest
+	return (longestLife(receipts) + max(scrubs, receipts/10) + time.Second - 1).Truncate(time.Second)
+}
+
+// longestLife is that of a receipt. Its ID may be dated ahead, and shelves sweep ten times in the time for which they keep one.
+func longestLife(receipts time.Duration) time.Duration {
+	return time.Duration(object.MaxLead)*time.Millisecond + receipts + receipts/10
 }
 
 // readyErasure returns the ID of the last erasure for which only a scrub is left to do here, or 0.

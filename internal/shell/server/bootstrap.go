@@ -25,11 +25,8 @@ type BootstrapConfig struct {
 // NewBootstrapConfig makes a new cluster's authority and tokens. The join token is good
 // for joinFor, or for ever if that is 0.
 func NewBootstrapConfig(settings atlas.Settings, joinFor time.Duration) (*BootstrapConfig, error) {
-	if n := settings.Replicas; n != 3 && n != 5 && n != 7 {
-		return nil, fmt.Errorf("a shelf has 3, 5 or 7 replicas, not %d", n)
-	}
-	if settings.Receipts <= 0 || settings.ReplaceAfter <= 0 || settings.RetireAfter < settings.ReplaceAfter {
-		return nil, errors.New("--receipts and --replace-after must be positive, and --retire-after no shorter than --replace-after")
+	if err := checkSettings(settings); err != nil {
+		return nil, err
 	}
 	authority, err := pki.NewAuthority()
 	if err != nil {

@@ -16,21 +16,30 @@ func (c *Config) ownCertificate() bool { return c.CertFile != "" || c.KeyFile !=
 
 // clientTLS is how clients are served; nil means plain HTTP.
 func (c *Config) clientTLS(identity *pki.Identity) (*tls.Config, error) {
-	switch own := c.ownCertificate(); {
-	case c.PlainHTTP && own:
-		return nil, errors.New("--plain-http and --tls-cert rule each other out")
-	case c.PlainHTTP:
-		return nil, nil
-	case own && (c.CertFile == "" || c.KeyFile == ""):
-		return nil, errors.New("--tls-cert and --tls-key go together")
-	case own:
+	switch err := c.checkCertificate(); {
+	case err != nil || c.PlainHTTP:
+		return nil, err
+	case c.ownCertificate():
 		files := &certificateFiles{config: c}
-		if _, err := files.current(nil); err != nil {
-			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-		}
-		return &tls.Config{GetCertificate: files.current, MinVersion: tls.VersionTLS12}, nil
+		_, err := files.current(nil)
+		return &tls.Config{GetCertificate: files.current, MinVersion: tls.VersionTLS12}, err
 	}
 	return identity.APIConfig(), nil
+}
+
+func (c *Config) checkCertificate() error {
+	switch {
+	case !c.ownCertificate():
+		return nil
+	case c.PlainHTTP:
+		return errors.New("--plain-http and --tls-cert rule each other out")
+	case c.CertFile == "" || c.KeyFile == "":
+		return errors.New("--tls-cert and --tls-key go together")
+	}
+	if _, err := (&certificateFiles{config: c}).load(); err != nil {
+		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	}
+	return nil
 }
 
 // certifiedHosts are those under which the cluster's authority should let this proxy serve clients.

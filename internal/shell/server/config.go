@@ -2,13 +2,11 @@ package server
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
 	"os"
-	"regexp"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -82,7 +80,7 @@ func (c *Config) JoinRequest() (atlas.JoinRequest, error) {
 		scheme = "http://"
 	}
 	who.URL = cmp.Or(who.URL, scheme+reachable(c.Listen, host, DefaultPort))
-	return who, checkJoinRequest(who)
+	return who, cmp.Or(checkJoinRequest(who), c.checkPorts(who))
 }
 
 // reachable is a listening address with its gaps filled.
@@ -92,21 +90,6 @@ func reachable(listen, host, port string) string {
 		givenHost = ""
 	}
 	return net.JoinHostPort(cmp.Or(givenHost, host), cmp.Or(givenPort, port))
-}
-
-var validName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
-
-func checkJoinRequest(who atlas.JoinRequest) error {
-	if !validName.MatchString(who.Name) || !validName.MatchString(who.Region) {
-		return errors.New("a new proxy needs --name and --region, each of lower-case letters, digits and dashes")
-	}
-	if host, _, err := net.SplitHostPort(who.Addr); err != nil || host == "" {
-		return fmt.Errorf("--advertise-addr is HOST:PORT, not %q", who.Addr)
-	}
-	if u, err := url.Parse(who.URL); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return fmt.Errorf("--advertise-url is https://HOST:PORT, not %q", who.URL)
-	}
-	return nil
 }
 
 // agreesWith refuses to run one proxy's disk as another proxy, or at an address

@@ -5,6 +5,7 @@ import (
 	"context"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -13,9 +14,11 @@ import (
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
+func (c *Config) eraseWithin() time.Duration { return cmp.Or(c.EraseWithin, erasure.DefaultWithin) }
+
 func (s *server) newErasure() *erasure.Service {
 	return erasure.New(erasure.Config{
-		Self: s.self, Proxy: s, Logs: s.folder.store, Feeds: s.feeds.Store, Within: cmp.Or(s.config.EraseWithin, erasure.DefaultWithin),
+		Self: s.self, Proxy: s, Logs: s.folder.store, Feeds: s.feeds.Store, Within: s.config.eraseWithin(),
 		Stamp: filepath.Join(s.config.Dir, scrubbedFile), Born: filepath.Join(s.config.Dir, pki.KeyFile), Now: s.feeds.Now, Log: s.config.Log,
 		Ledger: filepath.Join(s.config.Dir, erasuresFile),
 	})

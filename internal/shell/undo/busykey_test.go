@@ -31,7 +31,7 @@ func TestABusyKeyIsNotDeletedWithAHoldThatNoLookHasSeen(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err = Erase(t.Context(), c, "cart", CallWait{}); !errors.Is(err, errBusyKey) {
+	if _, _, err = Erase(t.Context(), c, "cart", CallWait{}); !errors.Is(err, errBusyKey) {
 		t.Errorf("it ends with %v", err)
 	}
 }

@@ -22,11 +22,12 @@ const erasuresAtOnce = 8
 var errBusyKey = errors.New("it was not erased, since it keeps being written, and any write may add a follow-up that needs it. Stop its writer, and erase it again")
 
 // Erase deletes a key once no follow-up needs it, and begins the erasure of all the values that it has had.
-func Erase(ctx context.Context, c *client.Client, key string, wait CallWait) (client.Erasure, error) {
+// It reports whether it has deleted the key, also with an error. An absent key may have had values too.
+func Erase(ctx context.Context, c *client.Client, key string, wait CallWait) (_ client.Erasure, deleted bool, _ error) {
 	for try := 1; ; try++ {
 		last, err := prepareErasure(ctx, c, key)
 		if err != nil {
-			return client.Erasure{}, err
+			return client.Erasure{}, false, err
 		}
 		seen, err := lookForCalls(ctx, c, key)
 		switch {
@@ -41,13 +42,14 @@ func Erase(ctx context.Context, c *client.Client, key string, wait CallWait) (cl
 		if err == nil && seen.obstacle != "" || hasStatus(err, http.StatusPreconditionFailed) {
 			continue
 		} else if err != nil {
-			return client.Erasure{}, err
+			return client.Erasure{}, false, err
 		}
+		var begun client.Erasure
 		fed, err := lastFedVersion(ctx, c, key)
-		if err != nil {
-			return client.Erasure{}, err
+		if err == nil {
+			begun, err = c.BeginErasure(ctx, key, max(last, seen.version, fed))
 		}
-		return c.BeginErasure(ctx, key, max(last, seen.version, fed))
+		return begun, seen.version != 0, err
 	}
 }
 

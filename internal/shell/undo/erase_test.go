@@ -37,7 +37,7 @@ func TestAHoldThatIsMadeJustBeforeTheDeleteIsWaitedFor(t *testing.T) {
 	defer server.Close()
 	c, err := client.New(client.Config{URLs: []string{server.URL}, Token: "t"})
 	if err == nil {
-		_, err = Erase(t.Context(), c, "cart", CallWait{})
+		_, _, err = Erase(t.Context(), c, "cart", CallWait{})
 	}
 	if !strings.Contains(fmt.Sprint(err), "a call of shop.expire on cart is due") {
 		t.Errorf("it ends with %v", err)

@@ -23,7 +23,7 @@ func TestAKeyIsNotDeletedIfItsErasureHasNoRoom(t *testing.T) {
 	defer server.Close()
 	c, err := client.New(client.Config{URLs: []string{server.URL}, Token: "t"})
 	if err == nil {
-		_, err = Erase(t.Context(), c, "k", CallWait{})
+		_, _, err = Erase(t.Context(), c, "k", CallWait{})
 	}
 	if !strings.Contains(fmt.Sprint(err), "erasures are under way") {
 		t.Errorf("it ends with %v", err)
