@@ -52,3 +52,29 @@ func (c *Client) ErasuresFor(ctx context.Context, key string) (all Erasures, err
 	err = c.do(ctx, &request{method: http.MethodGet, path: "/v1/erasures?key=" + url.QueryEscape(key), serial: true}, &all)
 	return all, err
 }
+
+// Run is one start of a proxy's process. Only a later one is sure to have no erased value in its memory.
+type Run struct {
+	Proxy string `json:"proxy"`
+	// ID is empty if the proxy is Silent, or of a release that cannot restart itself.
+	ID     string `json:"run,omitempty"`
+	Silent bool   `json:"silent,omitzero"`
+	// Obstacle is why it has not restarted when it was last asked to.
+	Obstacle string `json:"obstacle,omitempty"`
+}
+
+// Runs asks every proxy for its run.
+func (c *Client) Runs(ctx context.Context) ([]Run, error) {
+	var answer struct{ Runs []Run }
+	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/restarts", serial: true}, &answer)
+	return answer.Runs, err
+}
+
+// Restart has a proxy try once to end a run, by stepping aside and executing itself anew. It does so only while that is safe. Runs tells what has come of it.
+func (c *Client) Restart(ctx context.Context, run Run) error {
+	body, err := encode(Run{Proxy: run.Proxy, ID: run.ID})
+	if err != nil {
+		return failure(Refused, err)
+	}
+	return c.do(ctx, &request{method: http.MethodPost, path: "/v1/restarts", body: body, serial: true}, &run)
+}

@@ -64,4 +64,4 @@ So the promise would take a debugging switch of the runtime, new connections for
 Stacks and saved registers would remain. No part of that was kept, since 59 copies betray an address as well as 450 do.
 
 A new process is the only thing that is certain. A proxy could restart itself after each scrub, but 400 of them would then hand over a shelf and drop their watchers every four seconds, during sales too.
-So the operator chooses the time, and `TestAnErasedKeyIsInNoMemoryAfterARollingRestart` shows that it is enough: no file and no peer brings the value back.
+So the operator chooses the time: [`erase --wait` restarts them](bug-1300-erased-values-stay-in-memory.md). That is enough, since no file and no peer brings the value back.

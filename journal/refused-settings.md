@@ -34,3 +34,4 @@ A data folder in memory breaks the assumption that disks sync honestly. It is no
 
 ## Commands that claimed too much
 `erase cart/77` said "deleted" for a key that never existed. It now names each key as deleted or absent. An absent one is no error, since keys are erased again after a restore, and its old values are still erased.
+`delete` and `txn --delete` read their keys first, and name those that were absent. The commands that remove a feed, a token, an endpoint, an issuer, a proxy or a follow-up already failed for an unknown name.

@@ -16,7 +16,7 @@ A review of the documents at 4fe11fcb found 14 warnings that stood in for a safe
 | Backups are unencrypted, and can be forged | **Stays.** Only their owner can read them, and by default they have no usable secret. Anything more needs a key that outlives the cluster, which is [a feature that was declined](backups.md) |
 | Replace proxies in turn, or feeds lose changes | Gone: [bug 1022](bug-1022-replacing-proxies-lost-changes.md) |
 | A revert splits operations. A resumed import rewrites rows | Gone: bugs [1900](bug-1900-a-revert-splits-an-operation.md) and [1423](bug-1423-a-resumed-import-overwrites-later-writes.md) |
-| Erased values stay in memory. Procedures' errors log values | The second is gone: [bug 1141](bug-1141-procedure-errors-log-values.md). **The first stays,** after two attempts: [bug 1300](bug-1300-erased-values-stay-in-memory.md) |
+| Erased values stay in memory. Procedures' errors log values | The second is gone: [bug 1141](bug-1141-procedure-errors-log-values.md). So is the first, at the third attempt: [bug 1300](bug-1300-erased-values-stay-in-memory.md) |
 | Allotments charge old prices during faults | Stays for a region that is cut off, since selling on there is what allotments are for. Exact checkouts are the default. Prices that never arrived were bugs [1110](bug-1110-allotments-charge-a-replaced-price.md) and [1510](bug-1510-a-watcher-misses-changes-of-prices.md) |
 | On Kubernetes, `init` logs the admin token | Gone: [bug 1142](bug-1142-kubernetes-init-logs-admin-token.md) |
 

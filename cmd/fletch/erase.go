@@ -25,10 +25,14 @@ func newErase() *cobra.Command {
 First it waits, for up to half an hour, until the follow-ups that would read or write the keys have run, such as a hold's timer.
 If one of those has failed, it erases nothing.
 The rest takes as long as receipts are kept, and a minute or two more. That goes on if this command is stopped.
+With --wait, it then has the proxies restart one at a time, since only that rids their memory of the values.
 Backups, and whatever a consumer has copied, still have the values. See docs/erasure.md.`,
 		Example: "  fletch erase customer/77 cart/77@osaka --wait", Args: cobra.MinimumNArgs(1),
 	}
-	wait := cmd.Flags().Bool("wait", false, "end only once the values are gone, and fail if a proxy is absent")
+	wait := cmd.Flags().Bool("wait", false, "end only once the values are gone from all disks and memory, and fail if a proxy is absent")
+	// This spares a rolling restart, of about 7 s for each proxy. It is off because the values then stay in memory.
+	// Turn it on for all but the last of several erasures in a row. See journal/bug-1300-erased-values-stay-in-memory.md.
+	noRestart := cmd.Flags().Bool("no-restart", false, "with --wait, restart no proxy, so that a dump of its memory may still have the values")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, keys []string) error {
 		keys, calls := slices.Compact(slices.Sorted(slices.Values(keys))), newCallWait(out)
 		if err := awaitCalls(ctx, c, calls, keys); err != nil {
@@ -36,7 +40,7 @@ Backups, and whatever a consumer has copied, still have the values. See docs/era
 		}
 		done, err := eraseAll(ctx, c, calls, keys)
 		if err == nil && *wait {
-			return awaitErasures(ctx, c, out, done)
+			return awaitErasures(ctx, c, out, done, !*noRestart)
 		} else if err != nil && len(done.Erasures)+len(done.Deleted) == 0 {
 			return err
 		}
@@ -59,7 +63,7 @@ func (e *erased) describe(keys int) string {
 		lines = append(lines, key+" is deleted")
 	}
 	for _, key := range e.AbsentKeys {
-		lines = append(lines, key+" was absent: check its spelling and its @region, unless you expected that")
+		lines = append(lines, wasAbsent(key))
 	}
 	which := "these keys"
 	if len(e.Erasures) < keys {
@@ -126,7 +130,7 @@ func awaitCalls(ctx context.Context, c *client.Client, calls undo.CallWait, keys
 	return nil
 }
 
-func awaitErasures(ctx context.Context, c *client.Client, out *printer, done *erased) error {
+func awaitErasures(ctx context.Context, c *client.Client, out *printer, done *erased, restart bool) error {
 	out.note("%s", done.describe(0))
 	out.note("Waiting for the receipts to expire, and for the proxies to rewrite their files.")
 	bar := newBar(out)
@@ -135,12 +139,41 @@ func awaitErasures(ctx context.Context, c *client.Client, out *printer, done *er
 	if err != nil {
 		return err
 	}
-	if err := out.line(struct {
+	result, where := struct {
 		*erased
-		Absent []string `json:"absent"`
-	}{done, absent}, "any values that these keys have had are gone from the files of every proxy that runs"); err != nil || len(absent) == 0 {
-		return err
+		Absent    []string `json:"absent"`
+		Restarted bool     `json:"restarted"`
+	}{erased: done, Absent: absent}, "files of every proxy that runs, but may be in its memory"
+	if len(absent) > 0 {
+		err = hinted(fmt.Errorf("the disks of %s are absent, and may still have them", strings.Join(absent, ", ")),
+			"each erases them when it returns; destroy the disk of any that will not, and `fletch remove` it. Then run this again, to restart the proxies")
+	} else if restart {
+		err = restartAll(ctx, c, out)
+		result.Restarted = err == nil
 	}
-	return hinted(fmt.Errorf("the disks of %s are absent, and may still have them", strings.Join(absent, ", ")),
-		"each erases them when it returns; destroy the disk of any that will not, and `fletch remove` it")
+	if result.Restarted {
+		where = "files and the memory of every proxy"
+	}
+	return cmp.Or(err, out.line(result, "any values that these keys have had are gone from the %s", where))
+}
+
+func restartAll(ctx context.Context, c *client.Client, out *printer) error {
+	const usual = 30 * time.Second // for one proxy
+	out.note("Restarting the proxies, one at a time.")
+	bar, restarted, told := newBar(out), 0, time.Now()
+	defer bar.clear()
+	err := undo.RestartAll(ctx, c, func(done, total int, obstacle string) {
+		if done > restarted {
+			restarted, told = done, time.Now()
+		} else if obstacle != "" && time.Since(told) > usual {
+			bar.clear()
+			out.note("Held up: %s.", obstacle)
+			told = time.Now()
+		}
+		bar.show("restarting", int64(done), int64(total))
+	})
+	if err != nil {
+		return hinted(fmt.Errorf("not all proxies have restarted: %w", err), "run this again once that is mended, or restart each proxy in turn yourself")
+	}
+	return nil
 }

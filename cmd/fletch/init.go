@@ -52,7 +52,7 @@ confirm-disk. The cluster takes writes as soon as it has proxies in three region
 		Example: `  fletch init --name osaka-1 --region osaka --advertise-addr osaka-1.example.net:7200`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := fillFlags(cmd.Flags(), newServe().Flags()); err != nil {
+			if _, err := fillFlags(cmd.Flags(), newServe().Flags()); err != nil {
 				return err
 			}
 			f, err := initCluster(&o.Config, settings, joinFor)

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -81,8 +82,9 @@ func addVersionFlag(cmd *cobra.Command, name, usage string) *uint64 {
 
 // written is the answer to a put or a delete.
 type written struct {
-	Key     string `json:"key"`
-	Version uint64 `json:"version"`
+	Key       string `json:"key"`
+	Version   uint64 `json:"version"`
+	WasAbsent bool   `json:"was_absent,omitzero"`
 }
 
 func newPut() *cobra.Command {
@@ -106,7 +108,7 @@ func newPut() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return out.line(written{args[0], version}, "%s is at version %d", args[0], version)
+		return out.line(written{Key: args[0], Version: version}, "%s is at version %d", args[0], version)
 	})
 	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)
 	return cmd
@@ -123,13 +125,38 @@ func newDelete() *cobra.Command {
 	}
 	options := addWriteFlags(cmd, true)
 	r := withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
+		absent := findAbsent(ctx, c, args)
 		if err := c.Delete(ctx, args[0], options()...); err != nil {
 			return err
 		}
-		return out.line(written{Key: args[0]}, "%s is absent", args[0])
+		noteAbsent(out, absent)
+		return out.line(written{Key: args[0], WasAbsent: len(absent) > 0}, "%s is absent", args[0])
 	})
 	cmd.ValidArgsFunction = r.completeFirst(suggestKeys)
 	return cmd
+}
+
+// findAbsent reads keys that are about to be deleted, since a delete succeeds alike for a mistyped one. It leaves out
+// those that it cannot read at once. To read them within the delete would put their values into its receipt.
+func findAbsent(ctx context.Context, c *client.Client, keys []string) (absent []string) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for _, key := range keys {
+		if o, err := c.Get(ctx, key); err == nil && !o.Exists() {
+			absent = append(absent, key)
+		}
+	}
+	return absent
+}
+
+func noteAbsent(out *printer, keys []string) {
+	for _, key := range keys {
+		out.note("%s", wasAbsent(key))
+	}
+}
+
+func wasAbsent(key string) string {
+	return key + " was absent: check its spelling and its @region, unless you expected that"
 }
 
 func newList() *cobra.Command {

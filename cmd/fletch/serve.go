@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/erasure"
 	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
+	"github.com/halden-market/fletch/internal/shell/restart"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
 	"github.com/halden-market/fletch/internal/shell/server"
 	"github.com/halden-market/fletch/internal/shell/tracing"
@@ -28,6 +30,7 @@ func init() { commands = append(commands, newServe) }
 type serveOptions struct {
 	server.Config
 	configFile, joinTokenFile string
+	configText                string
 	logLevel, logFormat       string
 }
 
@@ -55,7 +58,11 @@ or from a TOML file (join-token = "..."), in that order.`,
 			}
 			defer o.DrainLog()
 			runtimetune.Tune(o.Memory.Heap())
-			return server.Run(untilSignal(), o.Config)
+			ctx := untilSignal()
+			if err := server.Run(ctx, o.Config); !errors.Is(err, server.ErrRestart) {
+				return err
+			}
+			return o.execAnew(ctx)
 		},
 	}
 	o.addFlags(cmd.Flags())
@@ -104,7 +111,7 @@ func addEraseWithinFlag(flags *pflag.FlagSet, within *time.Duration) {
 }
 
 func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
-	if err := fillFlags(flags, flags); err != nil {
+	if o.configText, err = fillFlags(flags, flags); err != nil {
 		return err
 	}
 	if err := place.Existing("--data", o.Dir); err != nil {
@@ -129,6 +136,19 @@ func (o *serveOptions) complete(flags *pflag.FlagSet) (err error) {
 	o.DrainLog = out.drain
 	o.Log, err = newLogger(out, o.logLevel, o.logFormat)
 	return err
+}
+
+// execAnew starts the proxy again with the settings that it has, unless it has been told to stop meanwhile.
+func (o *serveOptions) execAnew(ctx context.Context) error {
+	o.DrainLog()
+	signal.Reset(os.Interrupt, syscall.SIGTERM) // so that none is lost with this memory
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err := errors.Join(os.Setenv(configAsRead, o.configText), os.Setenv("FLETCH_JOIN_TOKEN", o.JoinToken)); err != nil {
+		return err
+	}
+	return fmt.Errorf("cannot execute itself anew: %w", restart.Exec(os.Environ()))
 }
 
 func newLogger(out *logWriter, levelName, format string) (*slog.Logger, error) {

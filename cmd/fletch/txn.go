@@ -34,10 +34,12 @@ func newTxn() *cobra.Command {
 		if err := fillTxn(cmd, &txn, *conditions, *puts); err != nil {
 			return err
 		}
+		absent := findAbsent(ctx, c, txn.Delete)
 		result, err := c.Txn(ctx, txn, options()...)
 		if err != nil {
 			return err
 		}
+		noteAbsent(out, absent)
 		return out.print(result, func(w io.Writer) {
 			for _, key := range slices.Sorted(maps.Keys(result.Objects)) {
 				fmt.Fprintf(w, "%s = %s\n", key, result.Objects[key].Value)

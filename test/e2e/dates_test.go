@@ -60,8 +60,8 @@ func TestAnOldDiskServesNoErasedValueWhoseWrongDateNobodyKnows(t *testing.T) {
 	admin.types("feed create all", 0, "")
 	c.skewClocks(time.Hour)
 	secret := c.spread("customer/77")
-	c.skewClocks(2 * time.Hour)                           // so the receipts expire,
-	admin.types("erase other --wait --timeout 2m", 0, "") // and this takes the change out of the logs
+	c.skewClocks(2 * time.Hour)                                        // so the receipts expire,
+	admin.types("erase other --wait --no-restart --timeout 2m", 0, "") // and this takes the change out of the logs
 
 	var restored *dev.Process
 	old := t.TempDir()
@@ -79,7 +79,7 @@ func TestAnOldDiskServesNoErasedValueWhoseWrongDateNobodyKnows(t *testing.T) {
 		check(t, p.Start())
 	}
 	c.settle()
-	admin.types("erase customer/77 --wait --timeout 2m", 0, "")
+	admin.types("erase customer/77 --wait --no-restart --timeout 2m", 0, "")
 
 	c.skewClocks(2 * time.Hour)
 	restored.Kill()

@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
-
-	"github.com/halden-market/fletch/internal/knownbug"
+	"time"
 )
 
 // copiesInMemory counts some text in all that the cluster's proxies can write to.
@@ -33,34 +36,44 @@ func (c *cluster) copiesInMemory(text string) (copies int) {
 	return copies
 }
 
-func TestAnErasedKeyIsInNoMemoryAfterARollingRestart(t *testing.T) {
+// eraseEverywhere has more time than one step of a test, since it waits for every proxy in turn.
+func (c *cluster) eraseEverywhere(via, key string) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Duration(len(c.Processes()))*longestWait)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, binary, "erase", key, "--wait")
+	cmd.Env = append(os.Environ(), c.terminal(via, c.Token).env...)
+	if said, err := cmd.CombinedOutput(); err != nil || !bytes.Contains(said, []byte("the files and the memory of every proxy")) {
+		c.t.Errorf("the erasure of %s ends with %v and %s", key, err, said)
+	}
+}
+
+// Bug 1300.
+func TestAnErasedKeyIsInNoProxysMemory(t *testing.T) {
 	t.Parallel()
 	c := forgetful(t)
 	c.admin().types("feed create all", 0, "")
 	erased, kept := c.spread("customer/77"), c.spread("customer/78")
-	c.admin().types("erase customer/77 --wait --timeout 2m", 0, "")
-	for _, p := range c.Processes() {
-		check(t, p.Terminate(within(t)))
-		check(t, p.Start())
-		c.settle()
-	}
+	check(t, os.Remove(filepath.Join(c.options.Dir, "join-token"))) // a restart reads no setting again
+	c.eraseEverywhere(c.Processes()[0].Name, "customer/77")
 	c.admin().types("history customer/77", 0, "(erased)")
 	if left, control := c.copiesInMemory(erased), c.copiesInMemory(kept); left > 0 || control == 0 {
 		t.Errorf("the proxies have %d copies of the erased value, and %d of another", left, control)
 	}
 }
 
-func TestAnErasedKeyIsInNoMemoryOfProxiesThatRunOn(t *testing.T) {
+func TestTheRestartsOfTwoErasuresUnderLoadFailNoOperation(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, 1300, `still have \d+ copies`) {
-		return
+	c := forgetful(t)
+	l := c.load()
+	var commands sync.WaitGroup
+	for _, p := range c.Processes()[:2] {
+		commands.Go(func() { c.eraseEverywhere(p.Name, "customer/"+p.Name) })
 	}
-	t.Run("a dump", func(t *testing.T) { // where that is forbidden only this skips, as a marked test may not
-		c := forgetful(t)
-		erased := c.spread("customer/77")
-		c.admin().types("erase customer/77 --wait --timeout 2m", 0, "")
-		if left := c.copiesInMemory(erased); left > 0 {
-			t.Errorf("the proxies still have %d copies of the erased value", left)
+	commands.Wait()
+	l.finish()
+	for _, p := range c.Processes() {
+		if !p.Running() {
+			t.Errorf("the parent of %s has seen it exit", p.Name)
 		}
-	})
+	}
 }

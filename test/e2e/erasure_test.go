@@ -53,7 +53,7 @@ func eraseBehindAnOldDisk(t *testing.T, marker string, meanwhile func(admin term
 	c.settle()
 
 	meanwhile(admin)
-	admin.types("erase customer/77 --wait --timeout 1m", 0, "")
+	admin.types("erase customer/77 --wait --no-restart --timeout 1m", 0, "")
 	cluster := c.at(c.Processes()[0].Name)
 	eventually(t, func() error {
 		if all, err := cluster.Erasures(within(t)); err != nil || len(all.UnderWay) > 0 {
@@ -95,7 +95,7 @@ func TestASalvageRevivesNoErasedValue(t *testing.T) {
 		check(t, p.Start())
 		c.settle()
 	}
-	c.admin().types("erase customer/77 --wait --timeout 1m", 0, "")
+	c.admin().types("erase customer/77 --wait --no-restart --timeout 1m", 0, "")
 
 	// This stands for a proxy that has done the erasure, and has no later replica of the key's shelf.
 	witness := filepath.Join(copies, "witness")

@@ -42,5 +42,8 @@ func TestEraseSaysWhichKeysWereAbsent(t *testing.T) {
 	}
 	admin.types("erase cart/76@osaka cart/77 cart/76@osaka --json", 0, `"deleted":["cart/76@osaka"],"absent_keys":["cart/77"]`)
 	admin.types("erase cart/78@osaka cart/76@osaka", 0, "cart/78@osaka is deleted\ncart/76@osaka was absent")
+	admin.types("delete cart/77", 0, "cart/77 was absent")
+	admin.types("txn --delete cart/77", 0, "cart/77 was absent")
 	admin.types("get cart/77@osaka", 0, "1")
+	admin.types("delete cart/77@osaka --json", 0, `"version":0}`)
 }

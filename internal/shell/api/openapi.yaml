@@ -858,6 +858,33 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Erasure"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/restarts:
+    get:
+      operationId: listRuns
+      summary: Ask every proxy which run of its process it is in (scope admin)
+      responses:
+        "200":
+          description: One for each proxy.
+          content:
+            application/json:
+              schema: {type: object, required: [runs], properties: {runs: {type: array, items: {$ref: "#/components/schemas/Run"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: restart
+      summary: Have a proxy try once to step aside and execute itself anew, which rids its memory of erased values (scope admin)
+      description: It does so only if it is still in that run, every other proxy runs, and the cluster has settled. Ask again until its run has changed.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Run"}
+      responses:
+        "200":
+          description: The proxy's state before this try has ended.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Run"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/join-tokens:
     post:
       operationId: createJoinToken
@@ -1306,6 +1333,15 @@ components:
         id: {type: integer, readOnly: true}
         key: {type: string}
         through_version: {type: integer, description: "That of its delete, as a feed tells it. Later values stay. One that the key has yet to reach, or 0, stands for all that it has had. It is refused while the key has such a value."}
+    Run:
+      type: object
+      additionalProperties: false
+      required: [proxy]
+      properties:
+        proxy: {type: string}
+        run: {type: string, description: It is left out if the proxy is silent or of an earlier release.}
+        silent: {type: boolean, readOnly: true}
+        obstacle: {type: string, readOnly: true, description: Why it has not restarted when it was last asked to.}
     Feed:
       type: object
       additionalProperties: false

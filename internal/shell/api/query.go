@@ -78,6 +78,7 @@ var routeInputs = map[string]inputs{
 
 	"GET /v1/erasures":           {query: params{"key": filled}},
 	"POST /v1/erasures":          {body: true},
+	"POST /v1/restarts":          {body: true},
 	"PUT /v1/feeds/{name}":       {body: true},
 	"POST /v1/feeds/{name}/read": {body: true},
 

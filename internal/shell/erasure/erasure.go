@@ -2,7 +2,7 @@
 //
 // It promises that such a value leaves a running proxy's files, states and logs within Config.Within. And a proxy says
 // that it has done an atlas.Erasure only once that key's values have, from its feeds too. Freed memory and the unused
-// ends of buffers may keep its bytes until the process ends: journal/erasure.md says why.
+// ends of buffers may keep its bytes until the process ends, which package restart sees to.
 //
 // An old value is in three kinds of place:
 //

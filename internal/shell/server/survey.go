@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/erasure"
 	"github.com/halden-market/fletch/internal/shell/feeds"
+	"github.com/halden-market/fletch/internal/shell/restart"
 )
 
 // replicasQuestion asks a proxy for its []node.ReplicaState, in JSON.
@@ -30,6 +31,9 @@ func (s *server) answer(a *atlas.Atlas, asker object.ProxyID, question []byte) [
 	}
 	if rest, found := bytes.CutPrefix(question, []byte(erasure.QuestionPrefix)); found {
 		return s.erasure.Reply(rest)
+	}
+	if rest, found := bytes.CutPrefix(question, []byte(restart.QuestionPrefix)); found {
+		return s.restarts.Reply(rest)
 	}
 	if string(question) == erasure.Question {
 		return s.erasure.Answer()
