@@ -52,6 +52,17 @@ func (c *cluster) startFrom(at time.Time) []client.FeedGap {
 	return page.Gaps
 }
 
+// eraseToTheEnd returns once only the proxies' ledgers have the erasure.
+func (c *cluster) eraseToTheEnd(key string) {
+	c.admin().types("erase "+key+" --wait --no-restart --timeout 1m", 0, "")
+	eventually(c.t, func() error {
+		if all, err := c.at(c.Processes()[0].Name).Erasures(within(c.t)); err != nil || len(all.UnderWay) > 0 {
+			return errors.Join(err, fmt.Errorf("the erasure does not end: %v", all))
+		}
+		return nil
+	})
+}
+
 // Bug 1930.
 func TestAnOldDiskServesNoErasedValueWhoseWrongDateNobodyKnows(t *testing.T) {
 	t.Parallel()
@@ -60,8 +71,8 @@ func TestAnOldDiskServesNoErasedValueWhoseWrongDateNobodyKnows(t *testing.T) {
 	admin.types("feed create all", 0, "")
 	c.skewClocks(time.Hour)
 	secret := c.spread("customer/77")
-	c.skewClocks(2 * time.Hour)                                        // so the receipts expire,
-	admin.types("erase other --wait --no-restart --timeout 2m", 0, "") // and this takes the change out of the logs
+	c.skewClocks(2 * time.Hour) // so the receipts expire,
+	c.eraseToTheEnd("other")    // and this takes the change out of the logs
 
 	var restored *dev.Process
 	old := t.TempDir()
@@ -79,7 +90,7 @@ func TestAnOldDiskServesNoErasedValueWhoseWrongDateNobodyKnows(t *testing.T) {
 		check(t, p.Start())
 	}
 	c.settle()
-	admin.types("erase customer/77 --wait --no-restart --timeout 2m", 0, "")
+	c.eraseToTheEnd("customer/77")
 
 	c.skewClocks(2 * time.Hour)
 	restored.Kill()

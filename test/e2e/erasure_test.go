@@ -53,14 +53,7 @@ func eraseBehindAnOldDisk(t *testing.T, marker string, meanwhile func(admin term
 	c.settle()
 
 	meanwhile(admin)
-	admin.types("erase customer/77 --wait --no-restart --timeout 1m", 0, "")
-	cluster := c.at(c.Processes()[0].Name)
-	eventually(t, func() error {
-		if all, err := cluster.Erasures(within(t)); err != nil || len(all.UnderWay) > 0 {
-			return errors.Join(err, fmt.Errorf("the erasure does not end: %v", all))
-		}
-		return nil
-	})
+	c.eraseToTheEnd("customer/77")
 	restored.Kill()
 	check(t, errors.Join(os.RemoveAll(restored.Data), os.CopyFS(restored.Data, os.DirFS(old))))
 	check(t, restored.Start())
