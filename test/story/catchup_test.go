@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -147,13 +148,18 @@ func TestNoProxyGoesByAnAtlasFromBeforeAConfirmedRevocation(t *testing.T) {
 	if testing.Short() {
 		t.Skip("make test-all runs this")
 	}
-	for name, unheard := range map[string]time.Duration{"cut off": 0, "unheard, and then cut off": 5 * time.Second} {
+	for name, c := range map[string]struct {
+		unheard time.Duration
+		// deposed has the island's shelves fail over beforehand. The wait for that can outlast its lease.
+		deposed bool
+	}{"cut off": {}, "unheard, and then cut off": {unheard: 5 * time.Second}, "unheard, deposed, and then cut off": {5 * time.Second, true}} {
 		t.Run(name, func(t *testing.T) {
 			story.Run(t, func(s *story.Stage) {
 				island := []*sim.Machine{s.Machine("frankfurt-2"), s.Machine("virginia-2")}
 				s.Command("seoul-1", atlas.Command{AddToken: &atlas.Token{Name: "leaked", Hash: []byte("hash")}})
 				reports := story.Intercept(s, func(l story.Sent[*atlas.Report]) bool { return slices.Contains(island, l.From) })
-				s.Advance(unheard)
+				raft := story.Intercept(s, func(l story.Sent[*replica.Message]) bool { return c.deposed && slices.Contains(island, l.From) })
+				s.Advance(c.unheard)
 				heal := s.Isolate(island...)
 				if v := s.Command("seoul-1", atlas.Command{RevokeToken: "leaked"}); v.Status != object.Succeeded {
 					t.Fatal(v.Detail)
@@ -169,6 +175,7 @@ func TestNoProxyGoesByAnAtlasFromBeforeAConfirmedRevocation(t *testing.T) {
 				}
 				watch()
 				reports.End()
+				raft.End()
 				heal()
 				watch()
 				for _, m := range island {
