@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -74,42 +73,32 @@ func TestAWatchGoesOnAtTheNextProxy(t *testing.T) {
 		"but not without a token":  {[]http.HandlerFunc{ends(object(1)), refuses(503, "unavailable"), refuses(401, "unauthorized")}, "1 stale refused: unauthorized"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var config client.Config
-			for _, proxy := range c.proxies {
-				server := httptest.NewServer(proxy)
-				t.Cleanup(server.Close)
-				config.URLs = append(config.URLs, server.URL)
-			}
-			fletch, err := client.New(config)
-			if err != nil {
-				t.Fatal(err)
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			var got []string
-			for e, err := range fletch.Watch(ctx, "k") {
-				switch {
-				case err != nil:
-					got = append(got, err.Error())
-				case e.Kind == client.Changed:
-					got = append(got, string(e.Value))
-				default:
-					got = append(got, string(e.Kind))
+			withStreams(t, c.proxies, func(t *testing.T, fletch *client.Client) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				var got []string
+				for e, err := range fletch.Watch(ctx, "k") {
+					switch {
+					case err != nil:
+						got = append(got, err.Error())
+					case e.Kind == client.Changed:
+						got = append(got, string(e.Value))
+					default:
+						got = append(got, string(e.Kind))
+					}
+					if len(got) == 4 {
+						break
+					}
 				}
-				if len(got) == 4 {
-					break
+				if strings.Join(got, " ") != c.want {
+					t.Errorf("got %q, want %s", got, c.want)
 				}
-			}
-			if strings.Join(got, " ") != c.want {
-				t.Errorf("got %q, want %s", got, c.want)
-			}
+			})
 		})
 	}
 }
 
 func TestLateHeartbeatsMakeAWatchStaleUnlessItsCallerHeldThemUp(t *testing.T) {
-	t.Parallel()
 	for name, c := range map[string]struct {
 		slowdown, pause time.Duration
 		want            string
@@ -118,8 +107,7 @@ func TestLateHeartbeatsMakeAWatchStaleUnlessItsCallerHeldThemUp(t *testing.T) {
 		"a slow caller": {slowdown: 1, pause: 4 * time.Second, want: "1 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			proxy := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				const object = "event: object\ndata: {\"key\":\"k\",\"version\":%d,\"value\":%[1]d}\n\n"
 				began := time.Now()
 				_, _ = fmt.Fprintf(w, object, 1)
@@ -129,80 +117,68 @@ func TestLateHeartbeatsMakeAWatchStaleUnlessItsCallerHeldThemUp(t *testing.T) {
 					time.Sleep(500 * time.Millisecond)
 				}
 				_, _ = fmt.Fprintf(w, ": 60000\n\n"+object, 2)
-			}))
-			defer server.Close()
-			fletch, err := client.New(client.Config{URLs: []string{server.URL}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			var got []string
-			for e, err := range fletch.Watch(t.Context(), "k") {
-				if err != nil {
-					t.Fatal(err)
+			})
+			withStreams(t, []http.HandlerFunc{proxy}, func(t *testing.T, fletch *client.Client) {
+				var got []string
+				for e, err := range fletch.Watch(t.Context(), "k") {
+					if err != nil {
+						t.Fatal(err)
+					}
+					got = append(got, cmp.Or(string(e.Value), string(e.Kind)))
+					if e.Version == 2 {
+						break
+					}
+					time.Sleep(c.pause)
 				}
-				got = append(got, cmp.Or(string(e.Value), string(e.Kind)))
-				if e.Version == 2 {
-					break
+				if strings.Join(got, " ") != c.want {
+					t.Errorf("got %q, want %s", got, c.want)
 				}
-				time.Sleep(c.pause)
-			}
-			if strings.Join(got, " ") != c.want {
-				t.Errorf("got %q, want %s", got, c.want)
-			}
+			})
 		})
 	}
 }
 
 func TestAWatchIsStaleWhileAnEventTricklesIn(t *testing.T) {
-	t.Parallel()
-	stale := make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	var stale atomic.Bool
+	proxy := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		send := func(text string) {
 			_, _ = io.WriteString(w, text)
 			_ = http.NewResponseController(w).Flush()
 		}
 		send("event: object\ndata: {\"key\":\"k\",\"version\":1,\"value\":1}\n\nevent: object\ndata: {\"key\":\"k\",")
 		for r.Context().Err() == nil {
-			select {
-			case <-time.After(50 * time.Millisecond):
-				send(" ")
-			case <-stale:
+			time.Sleep(50 * time.Millisecond)
+			if stale.Load() {
 				send("\"version\":2,\"value\":2}\n\n: 60000\n\n")
 				return
 			}
+			send(" ")
 		}
-	}))
-	defer server.Close()
-	fletch, err := client.New(client.Config{URLs: []string{server.URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	var got []string
-	for e, err := range fletch.Watch(ctx, "k") {
-		if err != nil {
-			t.Fatal(err)
+	})
+	withStreams(t, []http.HandlerFunc{proxy}, func(t *testing.T, fletch *client.Client) {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		var got []string
+		for e, err := range fletch.Watch(ctx, "k") {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got = append(got, string(e.Kind)+string(e.Value)); len(got) == 2 {
+				stale.Store(true)
+			} else if len(got) == 4 {
+				break
+			}
 		}
-		if got = append(got, string(e.Kind)+string(e.Value)); len(got) == 2 {
-			close(stale)
-		} else if len(got) == 4 {
-			break
+		if want := "object1 stale object2 live"; strings.Join(got, " ") != want {
+			t.Errorf("got %q, want %s", got, want)
 		}
-	}
-	if want := "object1 stale object2 live"; strings.Join(got, " ") != want {
-		t.Errorf("got %q, want %s", got, want)
-	}
+	})
 }
 
 func TestAWatchStaysWhileItsFirstStatesComeSlowly(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it has to outlast the watch's patience")
-	}
-	t.Parallel()
 	keys := strings.Split("abcdefghijklmnopqrst", "")
 	var streams atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	proxy := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		streams.Add(1)
 		for _, key := range keys {
 			_, _ = fmt.Fprintf(w, "event: object\ndata: {\"key\":%q,\"version\":1,\"value\":1}\n\n", key)
@@ -211,33 +187,28 @@ func TestAWatchStaysWhileItsFirstStatesComeSlowly(t *testing.T) {
 			}
 			time.Sleep(500 * time.Millisecond)
 		}
-	}))
-	defer server.Close()
-	fletch, err := client.New(client.Config{URLs: []string{server.URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for e, err := range fletch.Watch(t.Context(), keys...) {
-		if err != nil || streams.Load() > 1 {
-			t.Fatalf("it has left the stream before its last key, with the error %v", err)
-		} else if e.Kind == client.Changed && e.Key == keys[len(keys)-1] {
-			break
+	})
+	withStreams(t, []http.HandlerFunc{proxy}, func(t *testing.T, fletch *client.Client) {
+		for e, err := range fletch.Watch(t.Context(), keys...) {
+			if err != nil || streams.Load() > 1 {
+				t.Fatalf("it has left the stream before its last key, with the error %v", err)
+			} else if e.Kind == client.Changed && e.Key == keys[len(keys)-1] {
+				break
+			}
 		}
-	}
+	})
 }
 
 // Its proxy stands still for a while, and then counts on as if nothing had happened.
 func TestAWatchIsLiveOnlyUnderALease(t *testing.T) {
-	t.Parallel()
 	for name, freeze := range map[string]time.Duration{
 		"a freeze that outlasts every lease": 2500 * time.Millisecond,
 		"one that leaves them too short":     1100 * time.Millisecond,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			const object = "event: object\ndata: {\"key\":\"k\",\"version\":%d,\"value\":%[1]d}\n\n"
 			var streams atomic.Int32
-			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			proxy := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				say := func(pause time.Duration, format string, args ...any) {
 					_, _ = fmt.Fprintf(w, format, args...)
 					_ = http.NewResponseController(w).Flush()
@@ -253,27 +224,24 @@ func TestAWatchIsLiveOnlyUnderALease(t *testing.T) {
 					age := time.Since(thawed).Milliseconds()
 					say(time.Second, ": %d %d\n\n", age, age+1600)
 				}
-			}))
-			defer server.Close()
-			fletch, err := client.New(client.Config{URLs: []string{server.URL}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			var got []string
-			for e, err := range fletch.Watch(ctx, "k") {
-				if err != nil {
-					t.Fatal(err)
+			})
+			withStreams(t, []http.HandlerFunc{proxy}, func(t *testing.T, fletch *client.Client) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				var got []string
+				for e, err := range fletch.Watch(ctx, "k") {
+					if err != nil {
+						t.Fatal(err)
+					}
+					got = append(got, cmp.Or(string(e.Value), string(e.Kind)))
+					if streams.Load() > 1 && e.Kind == client.Live {
+						break
+					}
 				}
-				got = append(got, cmp.Or(string(e.Value), string(e.Kind)))
-				if streams.Load() > 1 && e.Kind == client.Live {
-					break
+				if all := strings.Join(got, " "); all != "1 stale 2 3 live" {
+					t.Errorf("got %s, want it stale until a new stream", all)
 				}
-			}
-			if all := strings.Join(got, " "); all != "1 stale 2 3 live" {
-				t.Errorf("got %s, want it stale until a new stream", all)
-			}
+			})
 		})
 	}
 }
