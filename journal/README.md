@@ -226,6 +226,7 @@ These were written after the fact.
 | [a-second-reading-of-the-promises](a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
 | [warnings-and-contradictions](warnings-and-contradictions.md) | which warnings gave way to safe defaults, and how documents that disagreed were settled |
 | [the-long-checks](the-long-checks.md) | what the stages of `.ci/deep` and fresh seeds showed after the second round of fixes |
+| [counted-twins](counted-twins.md) | the gate counts and the deep run measures: each timed test, its twin, and the four deep jobs |
 | [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |

@@ -1,6 +1,6 @@
 # The long checks, after the second round of fixes
 
-`.ci/deep` had never run whole, and still has not. Its stages ran one by one at 78e9e8e3, on a busy machine.
+`.ci/deep` had never run whole, and still has not. Its stages ran one by one at 78e9e8e3, on a busy machine. [counted-twins](counted-twins.md#four-deep-jobs) says what became of it.
 
 | Stage | Result |
 |---|---|

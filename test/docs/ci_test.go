@@ -60,6 +60,7 @@ func TestCIRunsEveryTargetThatChecksSomething(t *testing.T) {
 
 // Every test runs in the gate, whatever its build tags, and without -short if its package heeds that. The exception is a test that skips itself
 // with the words "`make TARGET` runs this". That target, or one of its parts, must choose it, and may be in .ci/deep.
+// The tag quiet leaves a test to that target too.
 func TestCIRunsEveryTest(t *testing.T) {
 	rules, gate, runs := makeRules(t), stages(t, ".ci/run"), map[string][]goTest{}
 	for _, stage := range slices.Concat(gate, stages(t, ".ci/deep"), byHand) {
@@ -182,6 +183,8 @@ func allTests(t *testing.T) (tests []testFunction) {
 			body := text[positions.Position(f.Pos()).Offset:positions.Position(f.End()).Offset]
 			if skip := skipsFor.FindStringSubmatch(body); skip != nil && skip[1] != "test-all" {
 				leftTo[id] = skip[1]
+			} else if strings.HasPrefix(text, "//go:build quiet\n") && testName.MatchString(f.Name.Name) {
+				leftTo[id] = "quiet"
 			}
 			for _, callee := range callees.FindAllStringSubmatch(body, -1) {
 				calls[id] = append(calls[id], path.Join(path.Dir(name), callee[1]))

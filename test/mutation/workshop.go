@@ -94,7 +94,8 @@ func (w *workshop) runBroken(b breakage) (output string, err error) {
 }
 
 func (w *workshop) environment(cache string, goFlags ...string) []string {
-	environment := append(os.Environ(), "TMPDIR="+w.dir) // a test that fails may keep its files
+	// A test that fails may keep its files. And programs that were built beforehand would not be broken.
+	environment := append(os.Environ(), "TMPDIR="+w.dir, "FLETCH_BINARY=", "FLETCH_LAB_BINARY=")
 	if cache != "" {
 		environment = append(environment, "GOCACHE="+cache)
 	}

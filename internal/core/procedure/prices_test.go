@@ -83,11 +83,6 @@ func everyForm() map[string][]form {
 	return forms
 }
 
-// The clock stands still here, so only bytes are judged.
-func TestNoStatementAllocatesFarMoreThanItPays(t *testing.T) {
-	tryEveryForm(t, func(*testing.T) Clock { return func() time.Duration { return 0 } })
-}
-
 // Nothing can stop a builtin once it runs, so the limits hold only if every price is right. This tries
 // every builtin, method and operator on every pair of hostile values, which takes some minutes.
 func tryEveryForm(t *testing.T, newClock func(*testing.T) Clock) {

@@ -1,0 +1,89 @@
+# The gate counts, and the deep run measures
+
+## The problem
+At 86c36ac3, at least 30 tests of the gate judged real time or rates. A change could be refused for a busy machine, and noise could hide a defect:
+[bug 1350](bug-1350-ranges-cost-twice-their-charge.md) passed at 0.81 cores, and failed at 0.96. Most of them needed an idle machine, which added six minutes to each run.
+
+## The rule
+A verdict in the gate may not depend on the machine's speed. A test gets there in one of four ways:
+
+| Way | Why a slow machine cannot fail it |
+|---|---|
+| A fake clock: `synctest`, or the simulator | no real time passes |
+| A count that the product makes, such as a procedure's steps | it is the same everywhere |
+| A wait for a state, with all other ways out set to minutes | the wait only gets longer |
+| A bound on work done, which grows with the time that has passed | a slow machine does less |
+
+What only a measurement can show keeps its test and its limits, with the tag `quiet`. `.ci/deep timing` runs those.
+
+## The pairs
+Each breakage was seen to be caught. `go run -C test ./mutation -only TEXT` tries one again.
+
+| Measured | Its twin | The breakage that the twin catches |
+|---|---|---|
+| `TestStrangersHandshakesAtThePeerPort…` | `TestAProxyAnswersNoMoreHellosThanItsShareCanPayFor`, case `peer port` | a flood at the peer port gets a whole core |
+| `…OnADearCurve…`, and its control `…OnTheUsualCurve…` | the same, `dear curve` and `usual curve` | a flood's hellos pay only an estimate (the first case) |
+| `TestNewConnectionsGetTwoCoresOfFour` | the cases `… on four` of that test and the next | none of their own |
+| `TestRangesOfAConsoleFile…`, and its control `TestAWholeConsoleFile…` | `TestAFloodWaitsForItsShareAndBystandersOvertakeIt`, `ranges` and `whole files`; `TestRangesGetTheWholeFile` | a flood never waits; a bystander queues behind a flood at its address (both tried on `whole files`) |
+| `TestHeadsInTinyRecords…`, `TestTinyFloatsInAMadeUpJWT…`, and their controls | the same, `tiny records`, `tiny floats`, `whole records` and `ordinary numbers` | they share the verdict of the row above |
+| `TestSilentConnections…` | the same, `silence` | a flood of silent connections never waits |
+| `TestStrangersDoNotTakeTheRoomForLargeAnswers` | `TestLargeReadsSucceedWhileStrangersHaveAllTheirRoom` | a flood takes the room for a bystander's large reads |
+| `TestCostlyCallsAreServedAgainAfterARush` | the story `TestCopiesOfCostlyCallsDoNotKeepABacklogAlive`, with the same rates | each copy of a costly write takes a turn |
+| `TestAShelfThatIsFullOfFollowUpsWorksThemOff` | `TestACallOnAFullShelfCanRunThoughItMakesTwoOthers`, `TestAShelfThatIsFullOfFollowUpsIsWarnedOf` | a call on a full shelf cannot make two others; nobody is told of a shelf that is full of follow-ups |
+| `TestAClientWithShortDeadlinesLeavesASilentProxy` | `TestShortDeadlinesLoseOnlyTheReadThatFindsAProxySilent` | a deadline that is shorter than the hedge blames nobody |
+| `TestMessagesGoAroundABrokenPair` | `TestRepeatedMessagesGoAroundABrokenPair` | no detour is taken |
+| `TestCallsWithCollidingArgumentsHoldUpNobody`, `TestArgumentsWhoseNamesCollideAreChargedWhatTheyCost` | `TestArgumentsWhoseNamesCollideRunOutOfSteps` | names with one hash pay no more than others |
+| `TestACallThatTakesSecondsIsStoppedByALimit` | `TestWorkThatTakesSecondsRunsOutOfSteps` | the keys of a sort are paid for before they can grow; a search pays nothing for a long needle |
+| `TestNoSingleStepTakesManyTimesTheLimit` | the same | stripping pays nothing for decoding; patterns are compared for nothing |
+| `TestNoModuleTakesSecondsToBeRefused` | `TestAModuleThatTakesSecondsIsRefusedWithoutAClock` | functions nest to any depth; a chain of branches has any length |
+| `TestNoStatementCostsFarMoreThanItPays` | `TestNoStatementAllocatesFarMoreThanItPays` | join pays nothing for its separators |
+| `TestTheWaitForAnIssuersKeyCountsAgainstTheTimeout` | `TestTheWaitForAKeyTakesHalfOfTheTimeoutAtMost` | the wait for an issuer's key outlasts the timeout |
+| `TestAWaitForTheThrottleEndsWithTheTimeout` | `TestTheTimeoutAloneEndsAWaitForTheThrottle` | a wait for the throttle outlasts the timeout |
+
+These measured nothing, and only staged their events by real sleeps. So they were changed in place.
+
+| Test | Now | The breakage that it catches |
+|---|---|---|
+| `TestAStarvedWatcherIsJudgedByWhatItsProxyWrote` | a fake clock. The watcher stalls as it reads the time, since `synctest` cannot wait on a mutex | a starved watcher leaves before it has read what was written in time |
+| `TestAProxyGainsNoTimeByWithholdingHeartbeats` | a fake clock | what comes late counts without a heartbeat |
+| `TestAStalledNetworkIsToldFromASilentProxy` | a fake clock | a heartbeat that was written late counts |
+| `TestAClientThatSitsOutASilenceGainsNothingByIt` | a fake clock | a client may sit out a silence |
+| `TestAWatchIsLiveOnlyUnderALease`, and the other four of `client/watch_test.go` | a fake clock | a lease counts from its arrival; a watch stays on a stream whose leases are all too short; a slow caller is told that its key is stale. Three of the five have none |
+| Python's `test_it_is_live_only_under_a_lease…` | its proxy stands still until the client says stale, and all other limits are ten minutes | by hand: a heartbeat's lease is ignored |
+| `TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout` | it pauses once the body has begun to arrive, and its timeout is a minute | the time in which a body arrives is not counted |
+
+## How a flood is counted
+The twins know nothing of how a proxy shares its time. They use the same floods as the measured tests, and one metric.
+
+| In place of | The twin demands |
+|---|---|
+| no failed write | the same |
+| a p99 within 100 ms | 20 reads of each bystander during which the flood had under 100 answers. One that queued behind the flood would see 200 |
+| the cores used, for hellos | answers times the least time of a key exchange on this machine is within the share of the time that has passed |
+| the cores used, for other floods | `fletch_throttled_total` rises by 100 |
+
+On four cores of a busy machine, the dear hellos came to 60 to 71% of their bound, and beside twelve busy loops to 7 to 37%.
+
+| An option that lost | Why |
+|---|---|
+| The cores used, with a wider margin | What no share is charged for depends on the machine, as in bugs 864 and 1350. And a proxy without any guard takes little over one core |
+| A fixed number of answers a second | A faster machine overshoots it, unless it repeats today's estimates of cost |
+| 1,000 waits, and some answers, for every flood | Heads in tiny records had one answer in 90 s, since the rest time out. And a slow sender cannot fill two cores with silent connections |
+
+## What the gate no longer sees
+- Work that costs more than it is charged, as in bugs 864 and 1350, unless it is a handshake. Elections under a flood.
+- A builtin that takes too long for its price, allocates little, and is none of the listed cases.
+- A message that is lost as its link breaks, as in bug 900. That bug has a test of its own.
+
+## Two tests that had ceased to test
+Both passed with their guard broken.
+- The strangers of `TestStrangersDoNotTakeTheRoomForLargeAnswers` now get 413 for their body, and so take no room. A first twin copied that flood, and its breakage survived. The twin now fills the room directly.
+- The case "long patterns are compared" runs out of steps while it makes its strings, and compares nothing. A case with shorter ones stands beside it.
+
+## Four deep jobs
+`.ci/deep` could not pass: the audit failed at a documented bound, and the mutations would have added 40 GB to the build cache.
+
+**The audit** now excuses a break only by promise and scenario together, and only while the README's known issues link to its explanation. To excuse a whole row would hide new breaks of CLOCK-1, which several scenarios check.
+The README's late answers (TIME-1) have no scenario of their own and no known cause, so they still fail the job.
+
+**Mutations.** Each breakage is built in a copy of one cache, made of hard links. We also thought of emptying one cache whenever it grows too large. But then all jobs would wait for a cold build, or each repeat it.
