@@ -691,3 +691,10 @@ A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPa
 |---|---|
 | `TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject` | Stricter. The fault is the same. The expected failure passed on a refusal, and this one demands no old read, the cause in the status, and then one copy that takes writes. Both cases fail without the wait, and the follower's fails without the comparison of lanes |
 | `TestAnAllotmentThatOpensAfterItsWatcherHasEndedFollowsThePrices` | It fails with the library from before either fix, that of bug 1891 or of 1941. But it checked only the last of its 14 changes, and so no longer the first. The reviewer has added a check of the copy after each |
+
+## The tests of marks in the logs, not yet judged by somebody else
+| Test | Change |
+|---|---|
+| `TestRestartedVotersAreRecoveredWithTheShelfOnOldDisks` | It replaces a story with the same fault, which demanded that the giver go on: [bug 2100](bug-2100-an-id-runs-twice-after-a-recovery.md). This one demands no old read, the cause in the status, and writes after a second recovery |
+| `TestAParcelWaitsForNoWitnessAndItsGiverStillStops` | It replaces a story that pinned an express parcel's wait, and demands what that wait was for |
+| `TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne` | At version 3 it demands the same waits, but not that requests queue behind a parcel, which only saved time. At version 4 parcels and takes must leave at once, with their marks |
