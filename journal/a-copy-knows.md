@@ -40,3 +40,4 @@ Nothing for an operation. A wrong verdict costs a wait, and only if most voters 
 | The version rises by itself | The bugs stay until then, and it closes the way back unasked |
 | Clients carry marks | Others read old values until that client calls, and a false mark could stop a shelf |
 | Forget the verdict once all replicas are sure | A replica is sure when it has applied an entry, which may not be on its disk yet |
+| A recovered atlas is exempt until its first entry | On real proxies that entry committed before the voters were sure, and the new leader stopped again. The simulator's delays had hidden it. The processes that elected that leader are now exempt |

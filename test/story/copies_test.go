@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
 	"github.com/halden-market/fletch/internal/sim"
@@ -89,6 +90,33 @@ func TestAClusterOnCopiedFilesStaysStoppedThroughRestarts(t *testing.T) {
 		expectNeverStale(s, "tokyo-1", d.key, 15*time.Second)
 		restartAfter(s, time.Second, d.voters...)
 		expectNeverStale(s, "tokyo-1", d.key, 15*time.Second)
+	})
+}
+
+func TestAClusterOnCopiedFilesIsRecoveredAsTheStatusSays(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		d.copyFilesOf(s.Machines()...)
+		d.restore()
+		s.Advance(15 * time.Second)
+		// The new leader's first entry commits before those that make the voters sure.
+		later := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+			return l.Message.Group == 0 && slices.ContainsFunc(l.Message.Entries, func(e replica.Entry) bool { return uint32(e.Index) > 2 })
+		})
+		if result := s.RecoverAtlas("seoul-1"); result.Status != object.Succeeded {
+			t.Fatal(result.Detail)
+		}
+		s.Await("a leader", func() bool { return len(later.Seen) > 0 })
+		s.Advance(time.Second)
+		later.End()
+		s.Advance(15 * time.Second)
+		if outage := outageOf(s, 0); outage.Cause != "" {
+			t.Fatalf("the status still says %+v", outage)
+		}
+		obey(t, s, outageOf(s, d.id))
+		s.Await("the recovery", func() bool { return s.Atlas().IsLost(d.id) && !s.Atlas().Shelf(d.id).Recovering() })
+		s.MustSettle()
+		s.Expect("tokyo-1", d.key, "0")
 	})
 }
 
