@@ -114,7 +114,7 @@ race-stories:
 tagged = $(foreach folder,$(3),.ci/each $(2) --only-tagged go test -C $(folder) -tags $(1) || status=1; ) exit $${status:-0}
 .PHONY: slow slow-rest quiet quiet-e2e quiet-rest root root-operators root-network
 
-# These take long, or much memory.
+# These take long, or much memory. CI gives slow-rest only spare time, so no clock may judge those outside test/e2e.
 slow: slow-rest
 	@$(call tagged,slow,$(TEST_PARALLEL),test/e2e)
 slow-rest:
