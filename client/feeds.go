@@ -117,7 +117,7 @@ type GapError struct{ Gaps []FeedGap }
 
 func (e *GapError) Error() string {
 	if e.Gaps[0].Shelf == 0 {
-		return "the feed does not reach back to that time"
+		return "the feed does not reach back to that time, or the cluster's clocks have been set since"
 	}
 	return fmt.Sprintf("the feed lacks some changes of shelf %d (%s)", e.Gaps[0].Shelf, e.Gaps[0].Reason)
 }

@@ -34,6 +34,9 @@ Every proxy kept 4 to 8 copies, which were not traced. So none of this was kept.
 
 The signal that `fletch dev` has its proxies get at its death belongs to their first thread, and another may execute. So it is set again.
 
+Six real proxies had 245 copies after an erasure without the restarts, and none with them. Three restarted 6 s apart, and each was away for a quarter of a second.
+So they did under `fletch dev` with their program replaced, and as process 1 of a namespace with their config file spoiled. systemd and Kubernetes themselves were not run.
+
 **Cost.** A rolling restart for each `erase --wait`. An operator's own restart of another proxy at that instant is not locked out, though `safe-to-stop` sees one that has begun.
 
 **Test.** `TestAnErasedKeyIsInNoProxysMemory`, `TestTheRestartsOfTwoErasuresUnderLoadFailNoOperation` and `TestNoTwoProxiesRestartTogether`.

@@ -22,6 +22,8 @@ Such an entry has the last possible date for `done_at`. Earlier releases then ma
 Two faults were found beside it. An erasure of a value that the key still had never ended, and held up all later ones: it is now refused.
 And an erasure through an overwritten version left that value as the next change's `previous_value`.
 
+The first version of this waited for ever for the holder of a key in an unknown region, which 86c36ac3 had taken. A rolling upgrade of real proxies showed it.
+
 **What lost.**
 - A flag in the atlas for erasures whose version was checked. It needs version 4, and until then erasures would have had neither the flag nor the notes.
 - Lowering the versions in the ledgers of 86c36ac3 at the upgrade. One that was too high would then hide the writes between its erasure and the upgrade, and only their dates tell those apart.

@@ -31,6 +31,12 @@ func (a *Atlas) LastErasure() Version {
 	return a.Erasures[len(a.Erasures)-1].ID
 }
 
+// MayHaveHad reports whether a key can have had a value. One that names an unknown region has no holder either.
+func (a *Atlas) MayHaveHad(key object.Key) bool {
+	_, known := a.RegionNamed(key.Region())
+	return known || key.Region() == ""
+}
+
 // erase takes the place of any earlier erasure of the key.
 func (a *Atlas) erase(e Erasure, now object.Millis) error {
 	e.ID, e.At = a.Version, now

@@ -34,6 +34,7 @@ func TestAnErasureCoversNoVersionThatItsKeyHasYetToReachOrStillHas(t *testing.T)
 	h.values["live"] = object.Value{Version: 7, JSON: []byte("1")}
 	h.mu.Unlock()
 	h.expect(h.send("POST /v1/erasures", `{"key":"gone","through_version":1000000}`), http.StatusOK, `"through_version":7`)
+	h.expect(h.send("POST /v1/erasures", `{"key":"k@atlantis","through_version":7}`), http.StatusBadRequest, "no region")
 	h.expect(h.send("POST /v1/erasures", `{"key":"live","through_version":7}`), http.StatusBadRequest, "has a value")
 	h.expect(h.send("POST /v1/erasures", `{"key":"live","through_version":6}`), http.StatusOK, `"through_version":6`)
 	if all := h.Atlas().Erasures; len(all) != 2 || all[0].Through != 7 || all[1].Through != 6 {

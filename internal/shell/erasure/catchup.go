@@ -173,7 +173,10 @@ func (s *Service) entriesFor(a *atlas.Atlas, through atlas.Version) (entries []e
 	asking.SetLimit(asksAtOnce)
 	for i := 0; i < len(entries) && failed.Err() == nil; i++ {
 		asking.Go(func() error {
-			last, answered := s.Proxy.LastVersion(entries[i].Key, holderPatience)
+			last, answered := object.Version(0), true
+			if key := entries[i].Key; a.MayHaveHad(key) {
+				last, answered = s.Proxy.LastVersion(key, holderPatience)
+			}
 			if !answered {
 				return context.DeadlineExceeded
 			}

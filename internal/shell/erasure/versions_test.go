@@ -69,3 +69,13 @@ func TestAnErasureEndsOnlyOnceItsKeysHolderHasAnswered(t *testing.T) {
 		t.Error("it would end with a version that nobody has checked")
 	}
 }
+
+// An earlier release takes such a key, and its erasure would hold up all later ones.
+func TestAnErasureOfAKeyInAnUnknownRegionNeedsNoHolder(t *testing.T) {
+	c := newCluster(t)
+	c.last = 0
+	id := c.begin("k@atlantis")
+	if entries, known := c.proxies[0].service.entriesFor(c.atlas, id); !known || entries[0].Through != 0 {
+		t.Errorf("it ends with %+v: %v", entries, known)
+	}
+}

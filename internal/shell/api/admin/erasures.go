@@ -43,6 +43,9 @@ func (s *Handlers) Erase(x *Request) *problem.Problem {
 // erasable lowers a version to the last that a key has reached, so that no later write is erased. 0 stands for that one.
 // It refuses if the key still has such a value, since that erasure would never end, and would hold up all others.
 func (s *Handlers) erasable(x *Request, key object.Key, through object.Version) (object.Version, *problem.Problem) {
+	if !s.backend.Atlas().MayHaveHad(key) {
+		return 0, problem.Invalid.Because("the cluster has no region %q", key.Region())
+	}
 	last, known := s.backend.LastVersion(key, x.Timeout/2)
 	through = min(cmp.Or(through, last), last)
 	switch now := s.backend.Read(key, node.Reader{}, x.Timeout/2).Outcome; {
