@@ -698,3 +698,12 @@ A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPa
 | `TestRestartedVotersAreRecoveredWithTheShelfOnOldDisks` | It replaces a story with the same fault, which demanded that the giver go on: [bug 2100](bug-2100-an-id-runs-twice-after-a-recovery.md). This one demands no old read, the cause in the status, and writes after a second recovery |
 | `TestAParcelWaitsForNoWitnessAndItsGiverStillStops` | It replaces a story that pinned an express parcel's wait, and demands what that wait was for |
 | `TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne` | At version 3 it demands the same waits, but not that requests queue behind a parcel, which only saved time. At version 4 parcels and takes must leave at once, with their marks |
+
+## The tests of erasures and dates, not yet judged by somebody else
+| Test | Change |
+|---|---|
+| `TestAnOldDiskBringsBackNoErasedValueWhateverItsDate` | It replaces the tests of notes of wrong dates. Those demanded that an erased version be shown at other dates, which was [bug 1930](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md) |
+| `TestAnErasureThatHasEndedHidesNoLaterValue` | Its key now has a last version, below the later value's. The demand is the same |
+| `TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne` | It is the expected failure of bug 1486, with a consumer that tells its clock |
+| `TestAnErasedKeyIsInNoProxysMemory` | It joins the expected failure of bug 1300 and the test of a rolling restart. The command has more time, since it now includes the restarts |
+| `TestOldValuesLeaveEveryDiskByThemselves`, and the audit's `erasure` | `--erase-within 1m` is now refused, so they give 91s. Their limits are the same |
