@@ -11,7 +11,7 @@ import (
 func (n *Node) Watch(keys []object.Key) *Answer {
 	refused := n.readiness().vet(keys...)
 	if refused == nil && !n.feeds.Watch(keys) {
-		refused = refusal(object.Unavailable, "this proxy has too many keys watched; use another")
+		refused = refusal(object.Unavailable, "this proxy has too many keys watched, or a lost state of one of these; use another")
 	}
 	if refused != nil {
 		return &Answer{Outcome: *refused, RetryAtOnce: n.readiness().elsewhere()}
