@@ -8,7 +8,7 @@ Found by: trying logrotate's ways on real processes
 
 **Cause.** The follower looked at its path only when it started.
 
-**Fix.** The cursor moves only once the path is seen to lead to the synced page. [rotated-files](rotated-files.md) has the design.
+**Fix.** The cursor moves only once the path is seen to lead to the page, and that is synced. [rotated-files](rotated-files.md) has the design.
 
 **Test.** `TestALineIsAtItsPathOrTheFollowerStops`, `TestNoLineIsLostToARotationWithinItsPage`, `TestAFollowerStopsWhenItsRedirectedOutputGoes`.
 
