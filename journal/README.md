@@ -131,6 +131,7 @@ These were written after the fact.
 | [draining-a-backlog](draining-a-backlog.md) | the eight things that multiplied the work after a fault: turns, resends, handshakes, tokens and the lab's own copies |
 | [oldest-first](oldest-first.md) | why a quick failover shut the windows; serving the refused by age; why checkouts lost to holds |
 | [the-cliff](the-cliff.md) | why a proxy fell over at two thirds of its core |
+| [the-gate](the-gate.md) | bounding the time that clients take, in place of the door's quotas; what a refusal really costs |
 | [the-door-before-the-token](the-door-before-the-token.md) | why a new JWT waits before it is checked |
 | [clients-under-overload](clients-under-overload.md) | waiting for a turn, and holding back only what would be refused |
 

@@ -1,6 +1,6 @@
 # Bug 1352: checkouts wait longer at full proxies than in 4fe11fcb
 
-State: open
+State: fixed
 
 Found by: the gate
 
@@ -14,6 +14,6 @@ Found by: the gate
 
 **Cause.** At version 3, the second witness of bug 1460 is a full proxy too. The rest is probably the syncs of bugs 1190 and 1194, which were not timed alone.
 
-**Fix.** None. Those fixes stay, since their bugs lost confirmed writes.
+**Fix.** [The gate](the-gate.md) makes shorter rounds, and gives high priority two thirds of the time. Parcels had also ceased to wait for a witness by then, and the two were not timed apart. Only one seed was played.
 
-**Test.** `TestAFullProxySellsAsSoonAsIfNobodyBrowsed` is the test of 4fe11fcb, and is expected to fail. The other allows 605 ms, so that a further loss shows. Both play one seed, so a small change of timing can turn the latter's verdict.
+**Test.** `TestAFullProxySellsAsSoonAsIfNobodyBrowsed` is the test of 4fe11fcb, with its limit of 440 ms.

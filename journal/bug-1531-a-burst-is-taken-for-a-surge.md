@@ -10,6 +10,6 @@ Found by: a test of the changes for bug 1012, from outside
 
 **Fix.** That rule applies only to a line that has stood for 0.3 s. The same run then had no refusal.
 
-**Test.** `TestABurstIsNotJudgedByThePollsThatReadIt`.
+**Test.** `TestABurstThatCanBeServedInTimeIsNotRefused`, since [the gate](the-gate.md) has replaced the door.
 
 **Cost.** A surge's first refusals come up to 0.3 s later. On a busy machine, 69% and 94% were answered within 1 s from 5 s after a surge, and 82% and 92% without this fix. Such runs vary too much to show a difference.

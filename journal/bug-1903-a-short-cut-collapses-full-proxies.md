@@ -1,6 +1,6 @@
 # Bug 1903: a short fault leaves nearly full proxies overloaded
 
-State: open
+State: fixed
 
 Found by: [the final runs of the target](final-runs-of-the-target.md)
 
@@ -9,4 +9,6 @@ One is cut off for 2 s. Ten seconds after that, 76 to 100% of the operations wai
 
 **Cause.** Not traced here. It is probably that of [bug 1904](bug-1904-a-slow-region-collapses-the-rest.md). Nothing shows that the real run had the same one.
 
-**Test.** `TestNearlyFullProxiesRecoverFromAShortCut` is expected to fail. `TestNearlyFullProxiesArePromptWithoutAFault` is its control. No fix has been tried on it; [bug 1012](bug-1012-overload-outlasts-its-cause.md) has the attempts on real proxies.
+**Fix.** [The gate](the-gate.md) bounds the time that a crowd takes, and so the length of a round. On real proxies at nine tenths, waits were normal 4 to 7 s after a cut, and 14 s after it with the door.
+
+**Test.** `TestNearlyFullProxiesRecoverFromAShortCut`. `TestNearlyFullProxiesArePromptWithoutAFault` is its control.

@@ -707,3 +707,15 @@ A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPa
 | `TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne` | It is the expected failure of bug 1486, with a consumer that tells its clock |
 | `TestAnErasedKeyIsInNoProxysMemory` | It joins the expected failure of bug 1300 and the test of a rolling restart. The command has more time, since it now includes the restarts |
 | `TestOldValuesLeaveEveryDiskByThemselves`, and the audit's `erasure` | `--erase-within 1m` is now refused, so they give 91s. Their limits are the same |
+
+## The gate, in place of the door
+| Test | What became of it |
+|---|---|
+| The doorway's tests of quotas, earned starts, held refusals and polls' lengths; `TestAWindowsRefusalSlowsTheDoorsTurns` | Deleted with their mechanisms. What a client could notice is in `admit/gate_test.go`, on a model with the same costs |
+| `TestAFloodHoldsNoRefusalBackForEver`, `TestAFloodHoldsNoRefusalBackPastItsTimeout` | One test. Its crowd is still a quarter faster than can be refused. The promise no longer holds for a crowd of any size |
+| `TestASurgeIsRefusedBeforeItHasProvedToBeARush` | Deleted. A surge's first refusals come after 0.43 s, where they came after 0.32 s |
+| `TestAnUnverifiedTokenEarnsNoPriorityAndTakesNobodysTurn` | Looser by design: a new token has the priority of what it calls. It still takes nobody's turn |
+| `TestLowPriorityGivesWayToNormalOutsideARush` | The same ratio, for requests of low priority other than plain reads |
+| `TestAProxyThatIsShortOfTimeRationsHandshakes` | The share is 15% where it was 10%, if no other chore wants it |
+| `TestAFullProxySellsFirstAndRefusesBrowsing` | Deleted, since its twin with the stricter limit passes |
+| Those named `AtTheDoor`, `Door` or `Doorway` that remain | Renamed for the gate |

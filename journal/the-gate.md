@@ -1,93 +1,74 @@
-# CI in 25 minutes
+# The gate
 
-## The problem
-`.ci/run` took 63 minutes on 32 processors, so a day had room for few tries. Nobody had recorded where the time went.
-It also linted only Go, and never ran `make promises`. And a quarter of all commits touched each of three lists, on which merges collided.
+**The problem.** A full cluster collapsed, and stayed so after the cause had ended ([bug 1012](bug-1012-overload-outlasts-its-cause.md), [1903](bug-1903-a-short-cut-collapses-full-proxies.md), [1904](bug-1904-a-slow-region-collapses-the-rest.md)).
+The door bounded counts, and a crowd raised them, since refusals earned starts. In bug 1903 on the timed simulator, rounds grew from 22 to 707 ms, and replication fell from 56% of the time to 14%.
+Long rounds set off resends, copies and elections, which made the crowd larger. Three rounds of further rules had not ended that.
 
-## What things cost
-These are single runs at 1261a67a and shortly after, on a machine that others kept at a load of 50 to 110. So they err high.
+**The decision.** Bound time, and let nothing adapt: [gate.go](../internal/shell/api/admit/gate.go) has the argument. The timed simulator runs the same `Gate`.
 
-Pure computation, in seconds of a processor:
+## The prototype
+Surges of 6 s on the timed simulator, with five slow proxies. A cell has what was served, and the share of new operations that were prompt from 3 s after.
 
-| | |
+| Change | 2 times | 5 times | 10 times |
+|---|---|---|---|
+| the door | 11%, 0% | 9%, 0% | |
+| the door, with refusals of 12 µs and not 55 | 34%, 0% | 16%, 0% | |
+| the door, with clients that send no copies | 14%, 0% | | |
+| a gate | 81%, 39% | 77%, 3% | 76%, 1% |
+| a gate, 12 µs, and first attempts first | 86%, 100% | 77%, 6% | 76%, 1% |
+| the same with 5 µs | 96%, 100% | 79%, 94% | 75%, 4% |
+| the same with 12 µs, and two added cores that refuse | 101%, 100% | 101%, 100% | 102%, 100% |
+
+On real proxies a thread that refuses lost 32 to 61% of the work on two or three cores, so clerks need four. Asking the refused back at 15% of the pace made shoppers give up, and a fixed pause of 1 s delayed recovery by 11 s.
+
+## Choosing the slice and the share
+`fletch-lab overload`, with TLS and JWTs, on three real proxies. Each cell is one run: what was served, and the p99 of admitted checkouts. The four runs of a row were made side by side on one machine.
+The capacity was given and not searched for, and the host's speed changed between rows, so compare only within a row.
+
+| | The door | 8 ms, 15% | 8 ms, 35% | 16 ms, 25% |
+|---|---|---|---|---|
+| 2 times, one core for all | 61%, 2.9 s | 92%, 1.1 s | 61%, 1.4 s | 84%, 1.4 s |
+| 5 times, one core for all | 22%, 4.1 s | 66%, 1.0 s | 40%, 3.6 s | 71%, 1.9 s |
+| 2 times, a core each | 124%, 1.3 s | 130%, 0.7 s | 108%, 0.7 s | 124%, 1.0 s |
+
+In those, handshakes got a third of what reading did. The next runs also varied that, and a cell ends with the seconds until waits were normal.
+
+| | The door | 8 ms, 15%, a third | 12 ms, 15%, equal | 12 ms, 25%, half |
+|---|---|---|---|---|
+| 2 times, one core for all, busy host | 26%, 2.8 s, never | 54%, 2.3 s, never | 69%, 2.0 s, never | 48%, 1.9 s, never |
+| 2 times, a core each, busy host | 79%, 1.4 s, never | 91%, 0.9 s, never | 97%, 1.1 s, never | 90%, 1.2 s, never |
+| a cut at 90% | 68%, 1.2 s, 14 | 71%, 0.8 s, 7 | 75%, 1.2 s, 4 | 69%, 1.4 s, 6 |
+| a stutter at 90% | 76%, 1.4 s, 3 | 74%, 0.9 s, 0 | 75%, 1.1 s, 1 | 70%, 1.1 s, 1 |
+
+A larger share only costs work, and a shorter slice gives shorter waits. So it is 10 ms and 15%, in equal parts.
+
+## What a refusal costs
+The guess was 12 µs, from a floor of 5 for a bare loop whose clients never sleep. With TLS and 5,000 to 12,000 connections, profiles show **29 to 36 µs**, beside about 210 for an operation with a new JWT.
+
+| Of 29 µs | |
 |---|---|
-| 1,500 fixed seeds, scaled up from 150 | 3,000 |
-| tests of the stories, the simulator and the core | 1,030, 790 and 430 |
-| Spin | 390 |
-| the linter with a cold cache, and building it | 560 and 150 |
-| cold builds: the product and the lab, etcd, all tests | 330, 80 and 350 |
+| the kernel's write, which on loopback also delivers the packet and wakes the client | 10.4 |
+| its read, and one option | 4.4 |
+| TLS and the socket's layers, nearly all of it misses of the cache | 7 |
+| parsing the head | 2.2 |
+| the claim and the gate | 2.6 |
+| making the answer, and the metrics | 2.4 |
 
-Tests of real processes, in seconds on the clock. Two or three of these shared four processors at a time:
+Go's poller and the connection's goroutine take 4.5 more, outside the gate's bound. So ready-made bytes could save 2 µs, and a second, cruder parser 2 more. Neither was built.
+One parser cannot disagree with itself, and one `allowForCopies` decides `refused` or `unknown` for every refusal.
 
-| Stage | Clock | Processor |
-|---|---|---|
-| `root` | 474 | 785 |
-| `slow`, of which one test of the interpreter is 368 | 1,386 | 772 |
-| `quiet` | 618 | 338 |
-| `test/e2e` | 386 | 338 |
-| the upgrade to a made-up release, and the two tests of slips in its recipe | 270 and 242 | 765 |
-| the race detector on the shell, with a cold cache | 438 | |
-| `check-release`, `clients`, the lab's tests, the other packages' | 228, 194, 189, 174 | |
-| `audit`, `old-clients`, `monitoring`, `rotation` | 115, 75, 54, 30 | |
+## What failed
+- **Refusing in runs of 3 ms,** to keep the caches warm: 6,888 refusals a second, against 6,752.
+- **Refusing whoever has been unread for 10 s, whatever the share,** as the door did. A surge's backlog comes due all at once, and in the model that stopped all work for 7 s. Those now get half of a slice.
+- **Reading in one order for all.** A service with a large crowd left a modest one unread. Connections now take turns by their last proven caller.
+- **Turns for each line, at that line's pace.** Normal priority is slow in a rush, so its turns soon lay beyond a client's patience: 756 to 27,709 operations were never answered at 2 times. The door's turns were kept.
+- **Half of the time for high priority.** On the timed simulator the p99 of checkouts was 1.3 to 1.8 s, and 0.7 to 0.8 s with two thirds. More checkouts leave room for fewer operations in all.
+- **Hurrying the core only once the poll's alarm had rung.** It could by then be asleep for its gap, with requests waiting. That was read in the code, after a full proxy had been seen to idle.
+- **Handshakes within the share on four cores.** An operator's command took 8 to 9 s, and 0.3 s with the door. Clerks now let them through.
 
-So the real tests mostly wait: most keep less than one processor busy. And the computation is only four minutes of the whole machine.
-
-## The options
-| Option | Minutes, computed | |
-|---|---|---|
-| Only move mutations, fuzzing, fresh seeds and the slow race runs out | over 35 | `slow` and then `quiet` alone take 33 |
-| Give real clusters fewer processors, so that more lanes fit | not computed | A starved proxy looks like a faulty one, and a test would change its meaning. Not done |
-| Give computation eight processors of its own | over 25 | That leaves 24 for lanes that need 30 |
-| Run computation as a phase of its own | about 26 | |
-| **Halve `slow` and `quiet`, and give computation the time that is left over** | **about 23** | |
-
-**Time that is left over.** The simulator, Spin and the linter run under `SCHED_IDLE` on all processors. The kernel takes a processor from them as soon as a proxy wants it,
-so every lane keeps as many as it had: eight for `root`, six for `slow` and for `test/e2e`, four for upgrades and clients. They still share caches and memory with the proxies.
-Only what no clock judges may run so. The test of the interpreter's prices measures time, and has processors of its own.
-
-**Halves.** Each half of `slow` has six processors. The halves of `quiet` run side by side after all else, each with the whole machine, and together keep about one processor busy.
-A half is every second test, so a new test needs no list.
-
-| Phase | Minutes, computed |
-|---|---|
-| install, generate and build, cold | 2, and 2 more on a new machine |
-| six lanes and the computation; the longest lane decides | 13 to 15 |
-| `quiet` | 6 |
-
-With the tests that format 2 added, `slow-1`, `slow-2` and `test-e2e` took 447, 536 and 566 s, all three on the same four processors. The halves of `quiet` took 269 and 346 s, and passed side by side on four.
-
-## The first whole runs
-The first, at 80e0b31a in a fresh clone with warm caches, took 1,429 s on a machine that other work kept at a load of about 80. Its lanes ended after 922 s, and the simulator and Spin, which get only what is left over, after 1,082 s.
-The halves of `quiet` took 269 and 347 s. Each run ends with a table of its stages.
-
-Two runs found seven failures that no author had seen:
-
-| Test | Cause |
-|---|---|
-| Two of a revoked admin's token | A revocation now stays unconfirmed while a shelf is stranded |
-| `TestAWatchGoesOnAtTheNextProxy` | A fault of the client: a heartbeat that came just as its lease ended made a key live for an instant |
-| Python's test of an ID's date | An earlier test had taught the process a cluster's time |
-| `TestAFollowUpThatKillsOrHangsItsHolderEndsAsFailed` | A race in the test, which also failed 3 of 32 runs at 1261a67a |
-| `TestMostProxiesWithAnOldAtlasRefuseNoGoodTokenAndRollNothingBack`, `TestARecoveryThatIsReviewedRevivesNothingUntilItIsApproved` | [Their set-ups](changed-tests.md) |
-
-A whole run of the 877 breakages, at 1d8417b0, left three alive. New rules had hidden them from their tests, and each is caught again.
-
-## Nothing is left out
-Parts invite orphans. `TestCIRunsEveryTest` asks `make --dry-run` for each stage's `go test`, and matches every test function of every module against their packages, tags and patterns.
-`TestCIRunsEveryTargetThatChecksSomething` does the same for the Makefile. They failed as they should for a dropped half, a dropped stage, a new tag, a new module and a new target.
-
-They do not see programs that are run by hand, such as `test/operators/frozen_holder.py`, which needs CRIU.
-
-## What went wrong on the way
-- We expected `slow` to be all clusters. A quarter of it was one test on one thread, which now runs beside the rest.
-- The first schedule fetched modules while `make generated` rewrote the files that name them. A rehearsal with stand-in stages showed the two side by side.
-- Two tests of floods failed while they shared four processors with `root` and `slow`: their neighbour's p99 was 469 and 156 ms, against 116 allowed. So `quiet` cannot overlap the lanes.
-- Debian 12's Node is too old for the client and for its linter. `.ci/install` was tried on a minimal Debian 12, where it took about two minutes and started no server.
-
-## What it costs
-- A fault that only a mutation, a fresh seed, a fuzzer or the race detector outside the shell and the client would show is found after it has landed.
-- With fewer than 16 processors the stages run in turn. On two, that is about three hours.
-
-## The lists
-Of 419 commits, 116 touched the list of bugs and 102 that of breakages. The breakages now have a file for each package that they edit.
-The lists of bugs and of rules are printed on demand, by `make bugs` and `make rules`. We did not let git keep both sides of the breakages, since two of them often end in the same line, which a merge would then share.
+## Next steps
+1. **Several requests on one connection.** Only that lowers the kernel's half, and it ends the storm of handshakes: a client with a pool opens a connection for each request that waits, and those then time out in the lobby after 10 s.
+2. **A port for operators.** A new connection from a crowd's own address waits behind that crowd.
+3. **An epoll set for clients,** which would save about 3 µs, and bring the rest of noticing within the bound.
+4. **The throttles and the lobby stay.** They bound strangers on a proxy that is idle, and the memory of handshakes, which the gate does not. Unusual requests are parsed within their share, and only then pass the gate.
+   Bugs [1301](bug-1301-copied-hellos-shut-newcomers-out.md) and [1302](bug-1302-a-first-request-overruns-its-timeout.md) are bounds of any proxy that cannot read all, and stay open.

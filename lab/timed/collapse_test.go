@@ -56,16 +56,12 @@ func TestNearlyFullProxiesArePromptWithoutAFault(t *testing.T) {
 }
 
 func TestNearlyFullProxiesRecoverFromAShortCut(t *testing.T) {
-	if isLong(t); knownbug.Fails(t, 1903, `still wait over a second`) {
-		return
-	}
+	isLong(t)
 	recoverFrom(t, 3, `{"at": 1, "do": "isolate", "target": "region-of-event:0", "for": 2}`)
 }
 
 func TestNearlyFullProxiesRecoverFromARegionsLackOfTime(t *testing.T) {
-	if isLong(t); knownbug.Fails(t, 1904, `still wait over a second`) {
-		return
-	}
+	isLong(t)
 	recoverFrom(t, 5, `{"at": 1, "do": "stutter", "ms": 70, "target": "region-of-event:0", "for": 4}`)
 }
 

@@ -33,15 +33,15 @@ func authenticated(op *workload.Op) *object.Operation {
 }
 
 // identify charges for a user's token. A process checks the signature only the first time.
-func (d *door) identify(request *object.Operation) {
+func (k *gatekeeper) identify(request *object.Operation) {
 	if request.User == nil {
 		return
 	}
 	cost := tokenCost
-	if !d.known[request.Caller] {
-		d.known[request.Caller] = true
-		d.process.member.usage.signatures++
+	if !k.known[request.Caller] {
+		k.known[request.Caller] = true
+		k.process.member.usage.signatures++
 		cost += signatureCost
 	}
-	d.process.processor.inShell(inRequests, cost)
+	k.process.processor.inShell(inRequests, cost)
 }

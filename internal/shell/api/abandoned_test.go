@@ -65,11 +65,11 @@ func TestAWaitingReadOfAFeedEndsWithItsConnection(t *testing.T) {
 
 func TestARequestWhoseConnectionWasClosedForAnotherHasNoEffect(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Connections: 1}})
-	h.server.door.Fill()
+	h.server.gate.Fill()
 	h.knock("PUT /v1/objects/a", "Content-Length: 1\r\n\r\n1")
 	next := h.dial(t)
 	h.expect(next.say(head("GET /healthz")).reply(), 200, "")
-	h.server.door.TellFirst(admit.Verdict{})
+	h.server.gate.TellFirst(admit.Start)
 	eventually(t, "the write was refused or ran", func() bool {
 		ops, _ := h.seen()
 		return len(ops) > 0 || strings.Contains(next.say(head("GET /metrics")).reply().body, `{priority="normal",reason="door"} 1`)
@@ -79,9 +79,9 @@ func TestARequestWhoseConnectionWasClosedForAnotherHasNoEffect(t *testing.T) {
 
 func TestAWriteThatMayHaveCopiesIsCountedByWhyItWasRefused(t *testing.T) {
 	h := start(t, Config{})
-	h.server.door.Fill()
+	h.server.gate.Fill()
 	c := h.knock("PUT /v1/objects/a", "Via: 1.1 balancer\r\nContent-Length: 1\r\n\r\n1")
-	h.firstAtDoor()
+	h.firstAtGate()
 	_, err := c.Read(make([]byte, 1))
 	must(t, err)
 	h.expect(h.send("GET /metrics", ""), 200, `fletch_refusals_total{priority="normal",reason="door"} 1`)

@@ -36,7 +36,7 @@ func (s *Server) accept(raw net.Conn) {
 
 func (s *Server) handshake(c *conn) error {
 	if s.config.TLS == nil {
-		// No lobby paces these. So the first request goes straight to the door, where a crowd can be seen and refused.
+		// No lobby paces these. So the first request goes straight to the gate, where a crowd can be seen and refused.
 		c.regular = true
 		if !s.suspects.Has(c.Address, time.Now()) {
 			c.Socket.Credit = admit.FirstRequestCredit
@@ -47,7 +47,7 @@ func (s *Server) handshake(c *conn) error {
 	if err := c.Socket.Await(); err != nil {
 		return err
 	}
-	if err := s.conns.Lobby.Enter(&c.Connection, s.door); err != nil {
+	if err := s.conns.Lobby.Enter(&c.Connection, s.gate); err != nil {
 		if errors.Is(err, admit.ErrNoRoom) {
 			s.conns.TurnedAway.Add(1)
 		}

@@ -26,16 +26,16 @@ func TestNoCrowdOfUsersTakesTheRoomForLargeBodies(t *testing.T) {
 	h.expect(h.send("PUT /v1/procedures/wallet", walletCode+"#"+strings.Repeat("x", 20_000), "Content-Type: text/plain"), 200, "")
 }
 
-// Package admission: "Nothing that a client writes earns it a place".
-func TestAChunkedBodyEarnsNoPlaceAtTheDoor(t *testing.T) {
+// Nothing that a client writes earns it a place.
+func TestAChunkedBodyEarnsNoPlaceAtTheGate(t *testing.T) {
 	h := start(t, Config{})
-	h.server.door.Fill()
+	h.server.gate.Fill()
 	value := `"` + strings.Repeat("x", 4*admit.SmallBody) + `"`
 	h.knock("PUT /v1/objects/a", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(value), value))
-	plain := h.firstAtDoor()
+	plain := h.firstAtGate()
 	h.knock("PUT /v1/objects/a", fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(value), value))
-	if chunked := h.firstAtDoor(); chunked.Cost < plain.Cost {
-		t.Errorf("the same %d bytes cost %d with their length, and %d in a chunk", len(value), plain.Cost, chunked.Cost)
+	if chunked := h.firstAtGate(); chunked.Bytes < plain.Bytes {
+		t.Errorf("the same %d bytes count as %d with their length, and %d in a chunk", len(value), plain.Bytes, chunked.Bytes)
 	}
 }
 

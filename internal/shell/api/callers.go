@@ -73,7 +73,7 @@ func (s *Server) claimConnection(x *exchange) *problem.Problem {
 	if s.auth.Revoked(shown) { // since it was checked, so that dismissRevoked may have passed this connection by
 		x.SetConnectionClose()
 	}
-	x.conn.caller = x.Caller()
+	x.conn.caller, x.conn.party = x.Caller(), partyOf(shown)
 	if x.conn.token == "" {
 		x.conn.token = shown.Caller().Group
 		x.conn.Socket.EarnCredit() // a pool's spare connections are first used in a stall, when the throttle is slowest

@@ -21,7 +21,7 @@ type crew struct {
 	dismissed bool
 }
 
-func (c *crew) do(job func()) {
+func (c *crew) Do(job func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.next > len(c.jobs)/2 {
@@ -33,10 +33,10 @@ func (c *crew) do(job func()) {
 	c.summon()
 }
 
-// catchUp returns once all the jobs so far have begun.
-func (c *crew) catchUp() {
+// CatchUp returns once all the jobs so far have begun.
+func (c *crew) CatchUp() {
 	reached := make(chan struct{})
-	c.do(func() { close(reached) })
+	c.Do(func() { close(reached) })
 	<-reached
 }
 

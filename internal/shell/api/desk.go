@@ -19,6 +19,9 @@ type desk struct {
 	reader *bufio.Reader
 	writer *bufio.Writer
 	input  [headBytes]byte
+	// These are of the ordinary request that it has parsed.
+	route             *route
+	param, head, body []byte
 }
 
 var desks = sync.Pool{New: func() any {
@@ -44,9 +47,9 @@ func (d *desk) fill(c *conn) (input []byte, err error) {
 
 // parse reports whether some input is exactly one ordinary request: a whole, well-formed operation on objects,
 // which asks nothing of HTTP but an answer. Whatever fasthttp's server would refuse or treat specially is not.
-func (d *desk) parse(s *Server, c *conn, input []byte) (head []byte, ordinary bool) {
+func (d *desk) parse(s *Server, c *conn, input []byte) (ordinary bool) {
 	if d.parseHead(c, input) != nil {
-		return nil, false
+		return false
 	}
 	h, body := &d.ctx.Request.Header, d.reader.Buffered()
 	const noLength = -2
@@ -55,10 +58,11 @@ func (d *desk) parse(s *Server, c *conn, input []byte) (head []byte, ordinary bo
 	case !h.IsHTTP11() || h.ConnectionClose() || len(h.Peek("Expect")) > 0:
 	case len(h.Host()) == 0 || bytes.IndexByte(h.Host(), '@') >= 0 || !bytes.HasPrefix(h.RequestURI(), []byte("/v1/")):
 	default:
-		r, _ := s.find(h.Method(), d.uri.PathOriginal())
-		ordinary = r != nil && r.meter.operation != "" && (body == 0 || r.method != http.MethodGet)
+		d.route, d.param = s.find(h.Method(), d.uri.PathOriginal())
+		d.head, d.body = input[:len(input)-body], input[len(input)-body:]
+		return d.route != nil && d.route.meter.operation != "" && (body == 0 || d.route.method != http.MethodGet)
 	}
-	return input[:len(input)-body], ordinary
+	return false
 }
 
 func (d *desk) parseHead(c *conn, input []byte) error {
@@ -79,10 +83,9 @@ func (d *desk) write(to io.Writer) error {
 	return cmp.Or(d.ctx.Response.Write(d.writer), d.writer.Flush())
 }
 
-// pause is what an exchange keeps of its desk while it waits for the door or the core.
+// pause is what an exchange keeps of its desk while it waits for the core.
 type pause struct {
-	// saved has a line for each name and each value of the answer's headers so far, and from head on the request:
-	// all of it at the door, and then only its head.
+	// saved has a line for each name and each value of the answer's headers so far, and from head on the request's head.
 	saved []byte
 	head  int
 	// desk is set from the end of the pause until the request is recalled.
@@ -118,14 +121,4 @@ func (x *exchange) recall() {
 		_ = d.parseHead(x.conn, x.pause.saved[x.pause.head:]) // it has been parsed before
 		x.param, _ = x.route.match(d.uri.PathOriginal())
 	}
-}
-
-// resume restores all of a request that has waited at the door, and returns its head.
-func (x *exchange) resume(d *desk) (head []byte) {
-	x.endPause(d)
-	x.recall()
-	input := append(d.input[:0], x.pause.saved[x.pause.head:]...)
-	head = input[:len(input)-d.reader.Buffered()]
-	x.chunks = input[len(head):]
-	return head
 }

@@ -3,9 +3,9 @@ package api
 import (
 	"bytes"
 	"crypto/sha256"
+	"hash/maphash"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
@@ -13,47 +13,65 @@ import (
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
-// atDoor makes a handler's requests pass the door. Usual is their priority, unless a module or the caller says otherwise.
-func (s *Server) atDoor(usual object.Priority, handle handler) handler {
+// gated makes a handler's requests pass the gate, if they have not done so before they were routed.
+func (s *Server) gated(handle handler) handler {
 	return func(x *exchange) *problem.Problem {
 		if p := x.parsePriority(); p != nil {
 			return p
 		}
-		if x.newToken { // it has had its turn, and a refusal now would waste the check
+		if x.unverified { // it has had its turn, and a refusal now would waste the check
 			return handle(x)
 		}
-		return s.admit(x, admission.Claim{Priority: max(s.priorityOf(x, usual), x.Priority), Caller: x.Caller(), User: x.Identity != nil, Cost: x.cost()}, handle)
+		return s.admit(x, handle)
 	}
 }
 
-func (x *exchange) cost() admission.Cost {
-	if x.reads() {
-		return admission.ReadCost
+// claimOf checks no signature, so that a refusal costs none. A token that has not been
+// verified takes the turn of whoever last proved herself on its connection, or else of its address.
+func (s *Server) claimOf(x *exchange) admit.Claim {
+	secret := x.secret()
+	claim := admit.Claim{Priority: object.Low, Reads: x.reads(), Party: x.conn.party, Caller: x.conn.caller}
+	if known := s.auth.Known(secret); known.Token != nil {
+		claim.Party, claim.Caller = partyOf(known), known.Number()
 	}
-	return admission.WriteCost + admission.Bytes(min(max(x.Request.Header.ContentLength(), 0), operations.MaxTxnBody))
+	if !claim.Reads {
+		_ = x.parsePriority() // a bad one is reported when the request starts
+		claim.Priority = max(s.priorityOf(x, object.Normal), x.Priority)
+		claim.Bytes = min(max(x.Request.Header.ContentLength(), 0), operations.MaxTxnBody)
+	}
+	claim.Name = maphash.Comparable(addressSeed, [...]uint64{
+		maphash.Bytes(addressSeed, secret), maphash.Bytes(addressSeed, x.RequestURI()), maphash.Bytes(addressSeed, x.writtenID),
+	})
+	return claim
 }
 
-// admitNewToken has an operation pass the door before its token's signature is checked, so that a refusal costs no check.
-// It takes the turn of whoever last proved herself on its connection, or else of its address. Such strangers get as much
-// together as all the others. A first token over TLS needs no turn, since its handshake has had one.
+func partyOf(c admit.Credential) admit.Party {
+	if c.Identity != nil {
+		return admit.Users
+	}
+	return admit.Services
+}
+
+// admitNewToken has an operation pass the gate before its token's signature is checked.
+// A first token over TLS needs no turn, since its handshake has had one.
 func (s *Server) admitNewToken(x *exchange) *problem.Problem {
 	stranger := x.conn.token == ""
-	if x.route.meter.operation == "" || stranger && x.conn.Socket.Secured {
+	if x.route.meter.operation == "" || stranger && x.conn.Socket.Secured && !x.passed {
 		return s.dispatch(x)
 	}
 	if secret := x.secret(); bytes.Count(secret, []byte(".")) != 2 || s.users.Known(sha256.Sum256(secret)) != nil {
 		return s.dispatch(x)
 	}
-	x.newToken = true
+	x.unverified = true
 	_ = x.parseTimeout() // dispatch reports a bad one
 	if stranger {
 		x.conn.Socket.Rest() // which charges for the head that she chose
 	}
 	x.conn.Socket.StopTiming()
-	return s.admit(x, admission.Claim{Priority: admit.Unverified, Caller: x.conn.caller, User: stranger, Cost: max(x.cost(), admission.WriteCost)}, s.checkNewToken)
+	return s.admit(x, s.checkNewToken)
 }
 
-// checkNewToken waits for no throttle, since the door has paced it. A false token is paid for afterwards.
+// checkNewToken waits for no throttle, since the gate has paced it. A false token is paid for afterwards.
 func (s *Server) checkNewToken(x *exchange) *problem.Problem {
 	x.conn.Socket.EarnCredit()
 	x.conn.Socket.StartTiming()
@@ -64,59 +82,46 @@ func (s *Server) checkNewToken(x *exchange) *problem.Problem {
 	return p
 }
 
-// admit lets a handler have a request in its turn, or refuses it. A proxy that diverts its clients must refuse all of
-// them alike, since any other answer tells a client or a balancer that it is back. Only one that has nowhere else to go may stay.
-func (s *Server) admit(x *exchange, claim admission.Claim, handle handler) *problem.Problem {
-	if s.backend.Diverts() && len(x.header("Fletch-Last-Resort")) == 0 {
-		if x.conn.token != "" {
-			x.conn.Socket.EarnCredit()
+// admit lets a handler have a request in its turn, or refuses it.
+func (s *Server) admit(x *exchange, handle handler) *problem.Problem {
+	if p := s.diversion(x); p != nil {
+		return p
+	}
+	if !x.passed {
+		began := time.Now()
+		if retryAfter, refused := s.gate.Pass(s.claimOf(x), x.Timeout); refused {
+			return x.refusalAtGate(retryAfter)
 		}
-		return problem.FromRequest(object.Unavailable, node.Diverting, true)
+		x.passed, x.Waited = true, time.Since(began)
+		x.Timeout = max(x.Timeout-x.Waited, time.Millisecond)
 	}
-	if s.door.Enters(claim) {
-		if x.isAbandoned() { // it may have lain in the kernel for seconds
-			return problem.Overloaded.Because(admit.DoorFull)
-		}
-		return handle(x)
+	// While there is time for all, a client that closes only its own half still gets an answer.
+	if s.gate.Crowded() && x.conn.HasHungUp() {
+		return x.refusalAtGate(0)
 	}
-	x.turn = turn{claim: claim, handle: handle, since: time.Now()}
-	if x.turn.verdict = s.door.TurnsAway(claim); x.turn.verdict.Refused {
-		return x.takeTurn()
-	}
-	if x.crewed {
+	return handle(x)
+}
+
+// diversion is the refusal of a proxy that diverts its clients. It must refuse all of them alike, since any other
+// answer tells a client or a balancer that it is back. Only one that has nowhere else to go may stay.
+func (s *Server) diversion(x *exchange) *problem.Problem {
+	if !s.backend.Diverts() || len(x.header("Fletch-Last-Resort")) > 0 {
 		return nil
 	}
-	x.turn.verdict, _ = s.door.Pass(claim, x.Timeout)
-	return x.takeTurn()
-}
-
-// isAbandoned is never true while there is time for all, since a client that closes only its own half still wants an answer.
-func (x *exchange) isAbandoned() bool { return x.server.door.Crowded() && x.conn.HasHungUp() }
-
-// turn is a request's wait at the door.
-type turn struct {
-	claim   admission.Claim
-	handle  handler // nil unless the request has yet to take its turn
-	since   time.Time
-	verdict admit.Verdict
-}
-
-// takeTurn acts on the door's verdict.
-func (x *exchange) takeTurn() *problem.Problem {
-	handle, v, waited := x.turn.handle, x.turn.verdict, time.Since(x.turn.since)
-	x.turn = turn{}
-	late := waited > x.Timeout/2+admit.Leeway // which leaves too little for the work
-	if v.Refused || late || x.isAbandoned() {
-		refusal := problem.Overloaded.Because(admit.DoorFull)
-		refusal.RetryAfter = v.RetryAfter
-		if !v.Unpaced { // or else short timeouts would be a way past the polls and the throttle alike
-			x.conn.Socket.EarnCredit()
-		}
-		return refusal
+	if x.conn.token != "" {
+		x.conn.Socket.EarnCredit()
 	}
-	x.Waited = waited
-	x.Timeout = max(x.Timeout-waited, time.Millisecond)
-	return handle(x)
+	return problem.FromRequest(object.Unavailable, node.Diverting, true)
+}
+
+var gateFull = *problem.Overloaded.Because(admit.DoorFull)
+
+// refusalAtGate has been paced by the gate, and so owes the throttle nothing.
+func (x *exchange) refusalAtGate(retryAfter time.Duration) *problem.Problem {
+	x.conn.Socket.EarnCredit()
+	refusal := gateFull
+	refusal.RetryAfter = retryAfter
+	return &refusal
 }
 
 // priorityOf is the declared priority of the procedure that a request calls, or else the usual.

@@ -55,7 +55,7 @@ func TestAClientThatKnowsOnlyAProxyThatDivertsIsServed(t *testing.T) {
 	must(t, err)
 	h.expect(h.send("GET /metrics", ""), 200, `fletch_refusals_total{priority="normal",reason="diverted"} 1`+"\n")
 
-	h.server.door.Fill()
+	h.server.gate.Fill()
 	h.knock("GET /v1/objects/a", "Fletch-Last-Resort: 1\r\n\r\n") // it waits like any other
-	h.firstAtDoor()
+	h.firstAtGate()
 }

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/admission"
-	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
@@ -22,49 +20,49 @@ func forged(claims, signature string) string {
 	return claims[:strings.LastIndex(claims, ".")] + signature[strings.LastIndex(signature, "."):]
 }
 
-// judge sends a request to a full door, gives it a verdict, and tells what it had claimed.
-func (h *harness) judge(w *wire, text string, v admit.Verdict, status int) admission.Claim {
+// judge sends a request to a full gate, gives it a verdict, and tells what it had claimed.
+func (h *harness) judge(w *wire, text string, v admit.Task, status int) admit.Claim {
 	w.t.Helper()
 	w.say(text)
-	eventually(w.t, "the request waited at the door", func() bool { return h.server.door.Waiting() == 1 })
-	claim, _, _ := h.server.door.TellFirst(v)
+	eventually(w.t, "the request waited at the gate", func() bool { return h.server.gate.Waiting() == 1 })
+	claim, _, _ := h.server.gate.TellFirst(v)
 	h.expect(w.reply(), status, "")
 	return claim
 }
 
-func TestARefusalAtTheDoorCostsNoCheckOfASignature(t *testing.T) {
+func TestARefusalAtTheGateCostsNoCheckOfASignature(t *testing.T) {
 	h := start(t, Config{})
 	l, w := h.login(admin.MaxLimit, 0), h.dial(t)
-	h.server.door.Fill()
+	h.server.gate.Fill()
 	for served, user := range []string{"ann", "bob"} { // on a new connection, and on one that has shown a token
 		token := l.token(user)
-		h.judge(w, readAs(token), admit.Verdict{Refused: true}, 429)
+		h.judge(w, readAs(token), admit.Refuse, 429)
 		if checks := h.server.users.Checks.Load(); int(checks) != served {
 			t.Errorf("%d signatures were checked for %d requests that were let in", checks, served)
 		}
-		h.judge(w, readAs(token), admit.Verdict{}, 404) // it waits only once
+		h.judge(w, readAs(token), admit.Start, 404) // it waits only once
 	}
 }
 
-func TestAnUnverifiedTokenEarnsNoPriorityAndTakesNobodysTurn(t *testing.T) {
+func TestAnUnverifiedTokenTakesNobodysTurn(t *testing.T) {
 	h := start(t, Config{})
 	l, anns, eves := h.login(admin.MaxLimit, 0), h.dial(t), h.dial(t)
 	ann, eve := l.token("ann"), l.token("eve")
 	h.expect(anns.say(readAs(ann)).reply(), 404, "")
 	h.expect(eves.say(readAs(eve)).reply(), 404, "")
-	h.server.door.Fill()
-	refuse := func(w *wire, text string) admission.Claim { return h.judge(w, text, admit.Verdict{Refused: true}, 429) }
+	h.server.gate.Fill()
+	refuse := func(w *wire, text string) admit.Claim { return h.judge(w, text, admit.Refuse, 429) }
 	own, rivals := refuse(anns, readAs(ann)), refuse(eves, readAs(eve))
-	if own.Priority != object.Low {
-		t.Errorf("a read with a verified token waits at entrance %d", own.Priority)
+	if shared := refuse(eves, readAs(ann)); shared.Caller != own.Caller || own.Caller == rivals.Caller {
+		t.Errorf("on another's connection, a verified token waits as %d and not as %d", shared.Caller, own.Caller)
 	}
 	posing := readAs(forged(ann, eve), "Fletch-Priority: high")
-	if claim := refuse(eves, posing); claim.Priority != admit.Unverified || claim.Caller != rivals.Caller {
-		t.Errorf("a caller who poses as another waits at entrance %d, as %d", claim.Priority, claim.Caller)
+	if claim := refuse(eves, posing); claim.Priority != own.Priority || claim.Caller != rivals.Caller || claim.Name == own.Name {
+		t.Errorf("a caller who poses as another claims %+v", claim)
 	}
 	first, second := refuse(h.dial(t), posing), refuse(h.dial(t), readAs(forged(eve, ann)))
-	if first.Priority != admit.Unverified || first.Caller == own.Caller || first.Caller != second.Caller {
-		t.Errorf("a stranger waits at entrance %d, as %d and as %d", first.Priority, first.Caller, second.Caller)
+	if first.Party != admit.Strangers || first.Caller == own.Caller || first.Caller != second.Caller {
+		t.Errorf("a stranger waits in party %d, as %d and as %d", first.Party, first.Caller, second.Caller)
 	}
 }
 
@@ -79,17 +77,17 @@ func TestAFalseTokenIsNoWayPastTheThrottle(t *testing.T) {
 	h.expectThrottled(t)
 }
 
-func TestACrowdedDoorStartsNothingForAClientThatHasHungUp(t *testing.T) {
+func TestACrowdedGateStartsNothingForAClientThatHasHungUp(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells of a hang-up")
 	}
 	h := start(t, Config{})
-	h.server.door.Fill()
+	h.server.gate.Fill()
 	w := h.dial(t).say(request("PUT /v1/objects/a", "", "1"))
 	must(t, w.Conn.(*net.TCPConn).CloseWrite())
-	eventually(t, "the request waited at the door", func() bool { return h.server.door.Waiting() == 1 })
-	h.server.door.Crowd()
-	h.server.door.TellFirst(admit.Verdict{})
+	eventually(t, "the request waited at the gate", func() bool { return h.server.gate.Waiting() == 1 })
+	h.server.gate.Crowd()
+	h.server.gate.TellFirst(admit.Start)
 	h.expect(w.reply(), 429, "")
 	h.expectUntouched()
 }

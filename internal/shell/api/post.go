@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"os"
 	"sync"
@@ -18,8 +19,8 @@ import (
 //
 // A request waits tens of milliseconds for the core, and all that it holds meanwhile leaves the processor's caches. So here it
 // holds no goroutine, no buffer and nothing of fasthttp's. The connection's own goroutine only tells the crew when there is input.
-// Nor does it at the door, where thousands wait just when the proxy has no time to find them memory.
-// One job reads the request and starts it, and another answers it. Both take the same steps as Server.handle, admission included.
+// Nor does it at the gate, where thousands wait just when the proxy has no time to find them memory.
+// The gate says when a request is read and when it starts, and another job answers it. Both take the same steps as Server.handle, admission included.
 // At the first request that is not ordinary, the connection goes back to fasthttp's server, with the bytes that were read.
 //
 // Invariants:
@@ -29,14 +30,15 @@ type post struct {
 	server *Server
 	conn   *conn
 	watch  *rawio.Watch
-	// waiting is the request that the door or the core has.
+	// held is the request that waits at the gate, and waiting the one that the core has.
+	held    []byte
 	waiting *exchange
 	// parkAt is when a connection that is in no pool would be parked.
 	parkAt time.Time
 	// drained is set if the last read has left nothing in TLS.
 	drained bool
 	// These are methods, bound once.
-	readJob, answerJob, replied func()
+	answerJob, replied func()
 
 	mu      sync.Mutex
 	free    sync.Cond // signalled when busy is cleared
@@ -59,8 +61,8 @@ const (
 func (s *Server) leaveToCrew(c *conn) {
 	p := &post{server: s, conn: c, watch: rawio.WatchOf(c.Socket.Conn)}
 	p.free.L = &p.mu
-	p.readJob, p.answerJob = p.read, p.answer
-	p.replied = func() { s.crew.do(p.answerJob) }
+	p.answerJob = p.answer
+	p.replied = func() { s.crew.Do(p.answerJob) }
 	c.Socket.Rest()
 	p.watch.Begin()
 	defer p.watch.End()
@@ -103,7 +105,7 @@ func (p *post) notice(uintptr) (stop bool) {
 func (p *post) readAgain() {
 	p.noticed = false
 	p.watch.Expect()
-	p.server.crew.do(p.readJob)
+	p.server.gate.Notice(p, p.conn.party, p.conn.caller)
 }
 
 // isOver judges why the wait for input has ended. If it reports true, the connection is its goroutine's again.
@@ -144,10 +146,28 @@ func (p *post) release(why ending) {
 	}
 }
 
-// read is the job that takes the next request, if there is one.
-func (p *post) read() {
+// Take implements admit.Visitor.
+func (p *post) Take(v *admit.Visit) {
 	d := desks.Get().(*desk)
 	defer d.giveBack()
+	if v.Task == admit.Read {
+		p.read(d, v)
+		return
+	}
+	d.parse(p.server, p.conn, p.held) // it has been parsed before
+	p.held = nil
+	x := p.newExchange(d)
+	x.Arrived = p.conn.began
+	x.Waited = time.Since(x.Arrived)
+	if v.Task == admit.Start {
+		p.start(d, x)
+	} else {
+		p.refuse(d, x, v.RetryAfter)
+	}
+}
+
+// read takes the next request, if there is one.
+func (p *post) read(d *desk, v *admit.Visit) {
 	s, c := p.server, p.conn
 	input, err := d.fill(c)
 	p.drained = errors.Is(err, rawio.ErrNoInput)
@@ -162,55 +182,60 @@ func (p *post) read() {
 		p.release(mustClose)
 		return
 	}
-	head, ordinary := d.parse(s, c, input)
-	if !ordinary {
+	if !d.parse(s, c, input) {
 		c.unread = bytes.Clone(input)
 		p.release(unusualRequest)
 		return
 	}
-	x := s.newExchange(c, &d.ctx)
-	x.chunks, x.crewed = input[len(head):], true
-	refusal := s.prepare(x)
-	if x.turn.handle == nil {
-		p.start(d, x, head, refusal)
+	x := p.newExchange(d)
+	if s.gate.Enters(v) {
+		p.start(d, x)
 		return
 	}
-	p.pause(x, input)
-	s.door.Wait(x.turn.claim, x.Timeout, p.hearVerdict)
+	claim := s.claimOf(x)
+	if retryAfter, refused := s.gate.TurnsAway(v, claim); refused {
+		p.refuse(d, x, retryAfter)
+		return
+	}
+	_ = x.parseTimeout() // a bad one is reported when the request starts
+	timeout := x.Timeout
+	s.release(x)
+	p.held = bytes.Clone(input)
+	c.Socket.Rest()
+	s.gate.Wait(v, claim, timeout)
 }
 
-func (p *post) hearVerdict(v admit.Verdict) {
-	p.waiting.turn.verdict = v
-	p.server.crew.do(p.enter)
+func (p *post) newExchange(d *desk) *exchange {
+	x := p.server.newExchange(p.conn, &d.ctx)
+	x.route, x.param, x.chunks = d.route, d.param, d.body
+	return x
 }
 
-// enter is the job that follows a wait at the door.
-func (p *post) enter() {
-	d, x := desks.Get().(*desk), p.waiting
-	defer d.giveBack()
-	p.waiting = nil
-	s, head := p.server, x.resume(d)
-	p.start(d, x, head, s.guarded(x, func(x *exchange) *problem.Problem { return s.proveAbsence(x, x.takeTurn()) }))
-}
-
-// start hands a request to the core, unless it has been refused.
-func (p *post) start(d *desk, x *exchange, head []byte, refusal *problem.Problem) {
-	switch s := p.server; {
+// start hands a request that the gate has let in to the core, unless something else refuses it.
+func (p *post) start(d *desk, x *exchange) {
+	s := p.server
+	x.passed = true
+	switch refusal := s.prepare(x); {
 	case refusal != nil:
 		p.send(d, x, refusal)
 	case s.objects.CanStart(&x.incoming) && p.conn.Commit():
-		p.pause(x, head)
+		p.conn.Socket.Rest()
+		x.beginPause(d.head)
+		p.waiting = x
 		s.objects.Start(&x.incoming, p.replied)
 	default:
 		p.send(d, x, s.guarded(x, s.run))
 	}
 }
 
-// pause keeps no more of a request than some of its bytes.
-func (p *post) pause(x *exchange, kept []byte) {
-	p.conn.Socket.Rest()
-	x.beginPause(kept)
-	p.waiting = x
+// refuse answers a request for the gate, without a look at its token or its body.
+func (p *post) refuse(d *desk, x *exchange, retryAfter time.Duration) {
+	s := p.server
+	x.unverified = true
+	p.conn.Socket.StopTiming()
+	s.allowOrigin(x)
+	_ = x.parsePriority() // for the metrics
+	p.send(d, x, cmp.Or(s.diversion(x), x.refusalAtGate(retryAfter)))
 }
 
 // endingOf judges a read that gave nothing.
@@ -257,5 +282,5 @@ func (p *post) send(d *desk, x *exchange, failure *problem.Problem) {
 	}
 	c.unread = bytes.Clone(input)
 	c.Socket.Rest()
-	s.crew.do(p.readJob)
+	s.gate.Notice(p, c.party, c.caller)
 }

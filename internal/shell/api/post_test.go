@@ -29,42 +29,42 @@ func (h *harness) irregular(t *testing.T) *wire {
 	return w
 }
 
-// keepAtDoor has every request wait there for a moment, until a channel is closed.
-func (h *harness) keepAtDoor(until <-chan struct{}) {
-	h.server.door.Fill()
+// keepAtGate has every request wait there for a moment, until a channel is closed.
+func (h *harness) keepAtGate(until <-chan struct{}) {
+	h.server.gate.Fill()
 	go func() {
 		for {
 			select {
 			case <-until:
 				return
 			case <-time.After(time.Millisecond):
-				h.server.door.TellFirst(admit.Verdict{})
+				h.server.gate.TellFirst(admit.Start)
 			}
 		}
 	}()
 }
 
-func TestRequestsWaitAtTheDoorWithoutHandsOfTheCrew(t *testing.T) {
+func TestRequestsWaitAtTheGateWithoutHandsOfTheCrew(t *testing.T) {
 	h := start(t, Config{})
 	wires := make([]*wire, 100)
 	for i := range wires {
 		wires[i] = h.regular(t)
 	}
-	h.server.door.Fill()
+	h.server.gate.Fill()
 	for i, w := range wires {
 		w.say(withBody(fmt.Sprint("PUT /v1/objects/k", i), "1"))
-		eventually(t, "it waits", func() bool { return h.server.door.Waiting() == i+1 })
+		eventually(t, "it waits", func() bool { return h.server.gate.Waiting() == i+1 })
 	}
 	stacks := make([]byte, 4<<20)
-	if held := strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "(*post).read"); held >= len(wires)/2 {
+	if held := strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "(*post).Take"); held >= len(wires)/2 {
 		t.Errorf("%d of them hold a goroutine", held)
 	}
 	for i, w := range wires {
-		h.server.door.TellFirst(admit.Verdict{Refused: i%2 == 1})
+		h.server.gate.TellFirst([]admit.Task{admit.Start, admit.Refuse}[i%2])
 		h.expect(w.reply(), []int{200, 429}[i%2], "")
 	}
 	h.expect(wires[0].say(head("GET /v1/objects/k0", "Fletch-Timeout: 20ms")).reply(), 429, admit.DoorFull)
-	h.server.door.Close() // which tells that one again
+	h.server.gate.Close()
 	h.expect(wires[0].say(head("GET /v1/objects/k1")).reply(), 404, "")
 }
 
@@ -111,7 +111,7 @@ func TestTheCrewAnswersAsTheServerDoes(t *testing.T) {
 		{"nonsense\r\n\r\n", false},
 	} {
 		for _, fail := range []object.Status{object.Succeeded, object.Overloaded, object.TimedOut} {
-			var answers [4]string // by the server, by the crew, by the crew after a wait at the door, and on a new connection
+			var answers [4]string // by the server, by the crew, by the crew after a wait at the gate, and on a new connection
 			for crewed := range answers {
 				h := start(t, Config{Limits: Limits{Park: 20 * time.Millisecond}})
 				h.send("PUT /v1/objects/a", "1")
@@ -119,7 +119,7 @@ func TestTheCrewAnswersAsTheServerDoes(t *testing.T) {
 				h.started.Store(0)
 				answered := make(chan struct{})
 				if crewed == 2 {
-					h.keepAtDoor(answered)
+					h.keepAtGate(answered)
 				}
 				h.play(script{fail: fail})
 				must(t, w.say(c.request).Conn.(*net.TCPConn).CloseWrite())
@@ -171,7 +171,7 @@ func TestAJobThatBlocksHoldsUpNoOther(t *testing.T) {
 	begun.Add(jobs)
 	ended.Add(jobs)
 	for range jobs {
-		c.do(func() {
+		c.Do(func() {
 			begun.Done()
 			begun.Wait()
 			ended.Done()

@@ -6,33 +6,7 @@ import (
 	"net/netip"
 	"testing"
 	"time"
-
-	"github.com/halden-market/fletch/internal/core/admission"
-	"github.com/halden-market/fletch/internal/shell/api/admit"
 )
-
-func TestAPollOfTheDoorWaitsForTheCrewsJobs(t *testing.T) {
-	h := start(t, Config{})
-	crew := &h.server.crew
-	locked := func(do func()) {
-		crew.mu.Lock()
-		defer crew.mu.Unlock()
-		do()
-	}
-	locked(func() { crew.summoned = true }) // as if its next hand were waiting for a processor
-	for range admit.PerPoll {
-		h.server.door.Enters(admission.Claim{})
-	}
-	eventually(t, "the poll waited behind the crew's jobs", func() (waits bool) {
-		locked(func() { waits = len(crew.jobs) > crew.next })
-		return waits
-	})
-	if h.server.door.Enters(admission.Claim{}) {
-		t.Error("the quota was renewed meanwhile")
-	}
-	go crew.work()
-	eventually(t, "the quota was renewed", func() bool { return h.server.door.Enters(admission.Claim{}) })
-}
 
 // slowToClose is a socket whose closer is held up just before the system call.
 type slowToClose struct{ net.Conn }

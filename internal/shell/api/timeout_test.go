@@ -37,15 +37,15 @@ func TestASecondStepGetsWhatIsLeftOfTheTimeout(t *testing.T) {
 	expectLess("the try under a new ID")
 }
 
-func TestTheWaitAtTheDoorCountsAgainstTheTimeout(t *testing.T) {
+func TestTheWaitAtTheGateCountsAgainstTheTimeout(t *testing.T) {
 	const timeout, wait = 200 * time.Millisecond, 10 * time.Millisecond
 	const rest = "Fletch-Timeout: 200ms\r\nContent-Length: 1\r\n\r\n1"
 	h := start(t, Config{})
-	h.server.door.Fill()
+	h.server.gate.Fill()
 	c := h.knock("PUT /v1/objects/a", rest)
 	time.Sleep(wait)
 
-	if claim, patience, found := h.server.door.TellFirst(admit.Verdict{}); !found || claim.Priority != object.Normal || patience > timeout/2 {
+	if claim, patience, found := h.server.gate.TellFirst(admit.Start); !found || claim.Priority != object.Normal || patience > timeout/2 {
 		t.Errorf("it would have waited for %v, with the claim %+v", patience, claim)
 	}
 	answer, err := http.ReadResponse(bufio.NewReader(c), nil)

@@ -20,7 +20,7 @@ const (
 	QuestionCost = 50 * time.Microsecond
 	ReportCost   = 2 * time.Millisecond
 
-	// FirstRequestCredit comes with a connection, and takes an ordinary request as far as the door.
+	// FirstRequestCredit comes with a connection, and takes an ordinary request as far as the gate.
 	FirstRequestCredit = 40 * time.Microsecond
 
 	operationCredit = 150 * time.Microsecond
@@ -34,7 +34,7 @@ const stepsPerTurn = 4
 // Account is what one connection may spend without waiting. Only the connection's own goroutine changes it.
 //
 // Go looks at the peers' sockets and the disk only when a processor has no work. An operation waits for the
-// door and the core, which pace its connection. Nothing paces any other work: handshakes, refusals, health checks,
+// gate and the core, which pace its connection. Nothing paces any other work: handshakes, refusals, health checks,
 // large bodies, bytes that come one at a time. So a connection pays for all that it causes, in estimated
 // processor time. Each operation earns it enough credit for one ordinary request, and what exceeds its
 // credit waits for a throttle.
@@ -76,7 +76,7 @@ func (a *Account) endArrival() {
 }
 
 // SpendOnToken is Spend for checking a new token. That is part of an ordinary request: after a restart, or a
-// neighbour's failure, every token is new. Were those to wait for the throttle, they would queue in front of an idle door.
+// neighbour's failure, every token is new. Were those to wait for the throttle, they would queue in front of an idle gate.
 //
 // A crowd that comes through a balancer also brings new tokens on old connections. It is arriving all the same,
 // so what exceeds the credit may use the share for that, if fewer wait there.
@@ -111,7 +111,7 @@ func (a *Account) work() {
 	}
 }
 
-// EarnCredit pays for one ordinary request, whose operation the door and the core pace.
+// EarnCredit pays for one ordinary request, whose operation the gate and the core pace.
 func (a *Account) EarnCredit() { a.Credit, a.forToken = operationCredit, tokenCredit }
 
 // Forfeit takes back the credit for a token that has turned out to be false, and charges the throttle what was spent of it.

@@ -6,7 +6,7 @@
 //
 // Time is shared in three ways:
 //
-//	Door      the time for operations, by priority
+//	Gate      the time for operations, by priority, and for reading, refusing and new connections beside them
 //	Throttle  the time for all other work, in turns. Each Socket pays one, and so does Parsing
 //	Rates     each caller's own limit
 //
@@ -16,9 +16,9 @@
 //	room    the memory of large bodies, as Uploads and as Answers
 //	Slots   a few at a time for each token
 //
-// The Lobby paces handshakes, and the Window large operations on their way to holders.
+// The Lobby orders handshakes, and the Window paces large operations on their way to holders.
 //
-// A Connection has one request under way at a time. Package core/admission has the lines that the door shares with the core.
+// A Connection has one request under way at a time.
 package admit
 
 import "time"

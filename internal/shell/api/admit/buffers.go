@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// bufferGrace is how long a request that has arrived may keep a buffer that another needs. It covers a wait at the door.
+// bufferGrace is how long a request that has arrived may keep a buffer that another needs. It covers a wait at the gate.
 const bufferGrace = time.Second
 
 // Buffers lends a few large buffers to connections, in the order of their asking.

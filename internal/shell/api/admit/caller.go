@@ -1,9 +1,11 @@
 package admit
 
 import (
+	"encoding/binary"
 	"net/netip"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 
@@ -24,6 +26,11 @@ const anyUser = "any user"
 type Credential struct {
 	Token    *atlas.Token
 	Identity *users.Identity // nil unless the token is a user's
+}
+
+// Number is the same for a token at every proxy.
+func (c Credential) Number() object.Caller {
+	return object.Caller(binary.BigEndian.Uint32(c.Token.Hash))
 }
 
 func (c Credential) Caller() Caller {

@@ -7,20 +7,20 @@ import (
 	"time"
 )
 
-// line is a fairQueue in which some callers ask again as soon as they have had a turn.
-type line struct {
+// turnLine is a fairQueue in which some callers ask again as soon as they have had a turn.
+type turnLine struct {
 	fairQueue
 	greedy map[Caller]bool
 }
 
-func (l *line) join(name string, greedy bool) Caller {
+func (l *turnLine) join(name string, greedy bool) Caller {
 	who := Caller{Name: name}
 	l.greedy[who] = greedy
 	l.add(who, &waiter{ready: make(chan struct{})})
 	return who
 }
 
-func (l *line) serve() Caller {
+func (l *turnLine) serve() Caller {
 	who := l.first().queue.caller
 	l.releaseFirst()
 	if l.greedy[who] {
@@ -32,7 +32,7 @@ func (l *line) serve() Caller {
 func TestACallerThatAsksForLittleGoesAheadOfACrowd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd = 600
-		l := &line{greedy: map[Caller]bool{}}
+		l := &turnLine{greedy: map[Caller]bool{}}
 		for i := range crowd {
 			l.join(fmt.Sprint("bot", i), true)
 		}
@@ -73,7 +73,7 @@ func TestACrowdIsKnownByItsTurnsBeforeAnyoneWaits(t *testing.T) {
 func TestEndlessNewcomersStarveNobodyAndAreForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const step, newcomers = time.Millisecond, 20_000
-		l := &line{greedy: map[Caller]bool{}}
+		l := &turnLine{greedy: map[Caller]bool{}}
 		regular := l.join("regular", true)
 		for range 3 * turnsPerRound {
 			l.serve()

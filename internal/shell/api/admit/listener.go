@@ -58,6 +58,28 @@ func (l *PacedListener) Close() error {
 	return l.Listener.Close()
 }
 
+// acceptsPerStep is how many connections a listener takes for one step at the gate, which may come only once in a poll.
+const acceptsPerStep = 64
+
+// Gated has a listener's connections wait in the kernel until the gate has time for them. One goroutine may call its Accept.
+func Gated(l net.Listener, gate *Gatekeeper) net.Listener {
+	return &gatedListener{Listener: l, gate: gate}
+}
+
+type gatedListener struct {
+	net.Listener
+	gate     *Gatekeeper
+	accepted int
+}
+
+func (l *gatedListener) Accept() (net.Conn, error) {
+	l.accepted++
+	if l.accepted%acceptsPerStep == 0 {
+		<-l.gate.await(Accept, acceptsPerStep*connectionCost)
+	}
+	return l.Listener.Accept()
+}
+
 // PeerPort gives those who connect to a listener a quarter of a processor, in turns by address. That is
 // apart from the clients' shares, so that no flood of clients can keep proxies apart. Its connections are transport.Metered.
 func PeerPort(l net.Listener) net.Listener { return peerPort{Pace(l, ofFirstCore(halfCore/2))} }

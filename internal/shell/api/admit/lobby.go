@@ -13,18 +13,14 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/halden-market/fletch/internal/core/admission"
-	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/source"
 )
 
 const (
 	// introduction is time enough for a handshake and a first request, from the other side of the world.
 	introduction = 2 * time.Second
-	// mostCalled is enough to keep the throttle's seats busy, and leaves half of a poll at the door to operations.
-	mostCalled = PerPoll / 2
-	// rationShare is the part of its time that a proxy which is short of it gives to the cryptography of handshakes.
-	rationShare = 0.1
+	// mostCalled is enough to keep the throttle's seats busy.
+	mostCalled = 32
 	// longestInLine is about when a browser gives up.
 	longestInLine = 30 * time.Second
 	// staleAfter is half of the time that other clients allow.
@@ -36,7 +32,7 @@ const (
 // Lobby lets connections begin TLS only as fast as handshakes can be finished, so that none is begun in vain.
 //
 // A connection joins the line with its first byte. It costs little there, since its hello stays in the kernel. Once it is
-// called, it passes the door and takes its turn at the throttle. Only mostCalled do so at a time, so the later steps
+// called, it passes the gate and takes its turn at the throttle. Only mostCalled do so at a time, so the later steps
 // of a handshake never wait behind a crowd. From its call until it shows a token it has a place. Those are
 // few, because a stranger can make TLS hold much memory. Nobody loses her place within her introduction.
 //
@@ -48,28 +44,21 @@ const (
 // Within a rank the oldest goes first, unless it is stale. Then more come than can be served, and the
 // newest goes first, since its client is the least likely to give up during the handshake.
 //
-// A request that waits keeps its connection, so any stall brings new ones. Each costs as much as several operations.
-// A proxy that is short of time must therefore ration them, or they would keep the backlog from draining, and so bring yet more.
-//
 // Invariants:
 //   - A visit is either in the line or placed, and present counts both kinds.
 //   - While anybody is in line, mostCalled are being called, or the alarm is set for when the next can be.
 type Lobby struct {
-	// Ration, which may be set before the first visit, is how many cores the proxy gets if it wants more, and otherwise 0.
-	Ration func() float64
-
 	places  int
 	evicted atomic.Uint64
 
-	mu        sync.Mutex
-	line      *btree.BTreeG[*visit]
-	tickets   uint64
-	placed    list.List // of *visit, oldest first
-	called    int
-	paidUntil time.Time // when the ration will have covered the handshakes that have begun
-	present   map[netip.Prefix]int
-	suspects  source.Set
-	alarm     *time.Timer
+	mu       sync.Mutex
+	line     *btree.BTreeG[*visit]
+	tickets  uint64
+	placed   list.List // of *visit, oldest first
+	called   int
+	present  map[netip.Prefix]int
+	suspects source.Set
+	alarm    *time.Timer
 }
 
 // visit is a connection's stay in the lobby, whose lock guards it.
@@ -86,27 +75,20 @@ func newLobby(places int) *Lobby {
 	before := func(a, b *visit) bool {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.ticket, b.ticket)) < 0
 	}
-	return &Lobby{Ration: func() float64 { return 0 }, places: places, line: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true}), present: map[netip.Prefix]int{}}
+	return &Lobby{places: places, line: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true}), present: map[netip.Prefix]int{}}
 }
-
-// handshakeClaim is that of every new connection. On a small machine that is full, even the throttle's
-// share is more than is left for handshakes. Each wait that they caused would bring more of them.
-var handshakeClaim = admission.Claim{Priority: object.Normal, Patient: true, Cost: admission.WriteCost}
 
 // ErrNoRoom means that a connection's turn for a handshake has not come in time.
 var ErrNoRoom = errors.New("this proxy has more new connections than it can take")
 
 // Enter returns when a connection that has input may begin its handshake.
-func (l *Lobby) Enter(c *Connection, door *Door) (err error) {
+func (l *Lobby) Enter(c *Connection, gate *Gatekeeper) (err error) {
 	v := l.join(c)
 	defer func() { l.endCall(v, err == nil) }()
 	overdue := time.After(longestInLine)
 	err = await(v.call, c, overdue)
-	for err == nil {
-		if verdict, _ := door.Pass(handshakeClaim, DefaultTimeout); !verdict.Refused {
-			break
-		}
-		err = await(time.After(Leeway), c, overdue) // its client would only come back, at more cost
+	if err == nil && !hasHungUp(c.Socket.Conn) {
+		err = await(gate.await(Handshake, HandshakeCost), c, overdue)
 	}
 	if err != nil {
 		return err
@@ -200,10 +182,6 @@ func (l *Lobby) change(do func()) {
 	defer l.mu.Unlock()
 	do()
 	for l.called < mostCalled && l.line.Len() > 0 {
-		if owed := time.Until(l.paidUntil); owed > 0 {
-			l.wakeAfter(owed)
-			return
-		}
 		v := l.next()
 		if !l.makeRoomFor(v) {
 			return
@@ -211,16 +189,7 @@ func (l *Lobby) change(do func()) {
 		l.line.Delete(v)
 		v.since, v.place = time.Now(), l.placed.PushBack(v)
 		l.called++
-		l.pay()
 		close(v.call)
-	}
-}
-
-// pay takes one handshake from the ration, if there is one.
-func (l *Lobby) pay() {
-	if cores := l.Ration(); cores > 0 {
-		price := min(time.Duration(float64(HandshakeCost)/(cores*rationShare)), mostOwed)
-		l.paidUntil = time.Now().Add(max(time.Until(l.paidUntil), -mostOwed) + price)
 	}
 }
 

@@ -19,13 +19,13 @@ import (
 type venue struct {
 	*Registry
 	t      *testing.T
-	door   *Door
+	gate   *Gatekeeper
 	guests sync.WaitGroup
 }
 
 func inVenue(t *testing.T, places int, play func(*testing.T, *venue)) {
 	synctest.Test(t, func(t *testing.T) {
-		v := &venue{Registry: NewRegistry(100_000, places), t: t, door: &Door{closed: true}}
+		v := &venue{Registry: NewRegistry(100_000, places), t: t, gate: openGate()}
 		defer v.guests.Wait()
 		defer v.CloseAll()
 		play(t, v)
@@ -45,7 +45,7 @@ func (v *venue) connect(address int) *Connection {
 }
 
 func (v *venue) hello(c *Connection) error {
-	err := v.Lobby.Enter(c, v.door)
+	err := v.Lobby.Enter(c, v.gate)
 	if err != nil {
 		v.Close(c)
 	}
@@ -252,33 +252,9 @@ func TestNoHandshakeIsBegunForAClientThatHasLeft(t *testing.T) {
 		}
 		c := new(Connection)
 		c.Open(near, netip.Prefix{}, NewShares(1))
-		if err := newLobby(1).Enter(c, &Door{closed: true}); !errors.Is(err, want) {
+		if err := newLobby(1).Enter(c, openGate()); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 		_, _ = near.Close(), far.Close()
 	}
-}
-
-func TestAProxyThatIsShortOfTimeRationsHandshakes(t *testing.T) {
-	inVenue(t, 10_000, func(t *testing.T, v *venue) {
-		const crowd, cores = 1000, 0.5
-		shortUntil := time.Now().Add(2 * time.Second)
-		v.Lobby.Ration = func() float64 {
-			if time.Now().Before(shortUntil) {
-				return cores
-			}
-			return 0
-		}
-		for address := range crowd {
-			v.stall(address)
-		}
-		time.Sleep(time.Until(shortUntil) - time.Millisecond)
-		spent := time.Duration(crowd-v.Lobby.Waiting()) * HandshakeCost
-		if share := spent.Seconds() / (2 * cores); share < rationShare*0.9 || share > rationShare*1.1 {
-			t.Errorf("handshakes got %.2f of its time", share)
-		}
-		if time.Sleep(mostOwed); v.Lobby.Waiting() > 0 {
-			t.Errorf("%d still wait, though it has time again", v.Lobby.Waiting())
-		}
-	})
 }

@@ -3,61 +3,42 @@ package admit
 import (
 	"net/netip"
 	"time"
-
-	"github.com/halden-market/fletch/internal/core/admission"
 )
 
 // The tests of a protocol use these to stop admission at one step, and to see who waits there. A proxy never calls them.
 
-// Fill uses up the door's quotas, and keeps them from being renewed.
-func (d *Door) Fill() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.armed = true
-	for i := range d.doorway.entrances {
-		d.doorway.entrances[i].started = int(doorRules[i].most)
-	}
+// Fill uses up the slice, and keeps it from being renewed. Requests then wait for half of their timeouts.
+func (k *Gatekeeper) Fill() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.polling, k.gate.used, k.patience = true, Slice, time.Hour
 }
 
-// Crowd makes the door crowded for an hour.
-func (d *Door) Crowd() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.crowdedUntil = d.now() + time.Hour
+// Crowd makes the gate crowded for an hour.
+func (k *Gatekeeper) Crowd() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.crowdedUntil = k.now() + time.Hour
 }
 
-// Pace counts so many requests as let in, and returns the gap by which turns are then given.
-func (d *Door) Pace(letIn int) time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for range letIn {
-		d.doorway.turns.Count(d.now())
-	}
-	return d.doorway.turns.Gap()
+// Waiting counts the requests in the gate's lines.
+func (k *Gatekeeper) Waiting() int {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.gate.InLine()
 }
 
-// Waiting counts the requests in the door's lines.
-func (d *Door) Waiting() (count int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for i := range d.doorway.entrances {
-		count += d.doorway.entrances[i].line.Len()
+// TellFirst starts or refuses the request that would wait least, if any waits. It returns its claim, and how long that is.
+func (k *Gatekeeper) TellFirst(task Task) (claim Claim, patience time.Duration, found bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.gate.InLine() == 0 {
+		return claim, 0, false
 	}
-	return count
-}
-
-// TellFirst gives a verdict to the request whose turn it is, if any waits. It returns its claim, and how long it would have waited.
-func (d *Door) TellFirst(v Verdict) (claim admission.Claim, patience time.Duration, found bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for i := range d.doorway.entrances {
-		if line := &d.doorway.entrances[i].line; line.Len() > 0 {
-			first := line.Next()
-			tell(first.Request, v)
-			return first.Claim, first.Deadline - first.Since, true
-		}
-	}
-	return claim, 0, false
+	t, _ := k.gate.deadlines.PopMin()
+	k.gate.lines[t.line].remove(t)
+	k.crew.Do(func() { t.visitor.Take(&Visit{Step: Step[Visitor]{Task: task, Visitor: t.visitor}}) })
+	return t.claim, t.deadline - t.since, true
 }
 
 // Choke leaves the throttle nothing to give for some time.

@@ -3,7 +3,6 @@ package operations
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"os"
 	"slices"
@@ -120,6 +119,18 @@ func (s *Authenticator) Authenticate(x *Request, secret []byte) (now object.Mill
 	return now, nil
 }
 
+// Known is the token that has some secret, if that takes no check of a signature. It may have expired, so this only says whose turn a request takes.
+func (s *Authenticator) Known(secret []byte) admit.Credential {
+	hash := sha256.Sum256(secret)
+	if !isJWT(secret) {
+		return admit.Credential{Token: s.FindToken(hash)}
+	}
+	if identity := s.users.Known(hash); identity != nil {
+		return admit.Credential{Token: &identity.Token, Identity: identity}
+	}
+	return admit.Credential{}
+}
+
 func isJWT(secret []byte) bool { return bytes.Count(secret, []byte(".")) == 2 }
 
 // Expires reports whether it takes the time to judge a token.
@@ -155,10 +166,7 @@ func (x *Request) Credential() admit.Credential {
 	return admit.Credential{Token: x.Token, Identity: x.Identity}
 }
 
-// Caller is the same for a token at every proxy.
-func (x *Request) Caller() object.Caller {
-	return object.Caller(binary.BigEndian.Uint32(x.Token.Hash))
-}
+func (x *Request) Caller() object.Caller { return x.Credential().Number() }
 
 // Needs demands one of some scopes. An admin, who could make any token, has all.
 func (x *Request) Needs(anyOf atlas.Scopes) *problem.Problem {

@@ -4,7 +4,7 @@
 // allows. The same request always becomes the identical object.Operation, so a retry finds its receipt.
 //
 // A protocol fills in a Request, has the Authenticator judge its token, checks its scope with Request.Needs,
-// lets it pass admit.Door, and gives it to the Runner.
+// lets it pass admit.Gate, and gives it to the Runner.
 package operations
 
 import (

@@ -19,7 +19,7 @@ type Request struct {
 	Connection *admit.Connection
 	Arrived    time.Time
 	Timeout    time.Duration
-	Waited     time.Duration   // at the door, and taken off Timeout
+	Waited     time.Duration   // at the gate, and taken off Timeout
 	Priority   object.Priority // the highest that the caller asks for
 	Attempt    object.Attempt  // its date, and the atlas that judged its token
 
