@@ -1,8 +1,21 @@
 // Plays one scenario of ../../scenarios.json for test/e2e/scenarios_test.go, which describes the dialogue.
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { createInterface } from "node:readline";
 
 import { Client, type FletchError } from "../src/index.js";
 
+/** Node loads and compiles its HTTP client at the first request. If all players did so during their scenarios, they would starve each other. */
+async function loadFetch(): Promise<void> {
+  const server = createServer((_, response) => response.setHeader("Connection", "close").end("{}")).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const response = await fetch(`http://127.0.0.1:${(server.address() as AddressInfo).port}`, { method: "PUT", body: "{}" });
+  await new Response(response.body?.pipeThrough(new TransformStream())).json();
+  server.close();
+}
+
+await loadFetch();
 const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
 const order = JSON.parse((await lines.next()).value);
 const client = new Client({ urls: order.urls, token: order.token, timeoutMs: 1000 * order.timeout_s, hedgeAfterMs: 1000 * order.hedge_after_s });
