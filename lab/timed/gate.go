@@ -153,6 +153,6 @@ func (k *gatekeeper) refuse(a *attempt, retryAfter time.Duration) {
 	if k.diverts {
 		k.process.answer(a, diversion)
 	} else {
-		k.process.answer(a, node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: admit.DoorFull}, RetryAfter: retryAfter})
+		k.process.answer(a, node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: admit.GateFull}, RetryAfter: retryAfter})
 	}
 }

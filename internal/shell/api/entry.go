@@ -114,12 +114,12 @@ func (s *Server) diversion(x *exchange) *problem.Problem {
 	return problem.FromRequest(object.Unavailable, node.Diverting, true)
 }
 
-var gateFull = *problem.Overloaded.Because(admit.DoorFull)
+var fullGate = *problem.Overloaded.Because(admit.GateFull)
 
 // refusalAtGate has been paced by the gate, and so owes the throttle nothing.
 func (x *exchange) refusalAtGate(retryAfter time.Duration) *problem.Problem {
 	x.conn.Socket.EarnCredit()
-	refusal := gateFull
+	refusal := fullGate
 	refusal.RetryAfter = retryAfter
 	return &refusal
 }

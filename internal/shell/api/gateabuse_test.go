@@ -106,7 +106,7 @@ func TestARefusalAtTheGateHasItsOriginsHeadersAndATrueOutcome(t *testing.T) {
 		w := h.dial(t).say(text)
 		eventually(t, "it waited", func() bool { return h.server.gate.Waiting() == 1 })
 		h.firstAtGate()
-		r := h.expect(w.reply(), 429, admit.DoorFull)
+		r := h.expect(w.reply(), 429, admit.GateFull)
 		if r.problem.Outcome != want.outcome || r.Header.Get("Access-Control-Allow-Origin") != want.origin || r.Header.Get("Retry-After") == "" {
 			t.Errorf("%q is %s, with %v", text, r.problem.Outcome, r.Header)
 		}

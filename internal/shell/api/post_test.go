@@ -63,7 +63,7 @@ func TestRequestsWaitAtTheGateWithoutHandsOfTheCrew(t *testing.T) {
 		h.server.gate.TellFirst([]admit.Task{admit.Start, admit.Refuse}[i%2])
 		h.expect(w.reply(), []int{200, 429}[i%2], "")
 	}
-	h.expect(wires[0].say(head("GET /v1/objects/k0", "Fletch-Timeout: 20ms")).reply(), 429, admit.DoorFull)
+	h.expect(wires[0].say(head("GET /v1/objects/k0", "Fletch-Timeout: 20ms")).reply(), 429, admit.GateFull)
 	h.server.gate.Close()
 	h.expect(wires[0].say(head("GET /v1/objects/k1")).reply(), 404, "")
 }

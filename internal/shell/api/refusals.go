@@ -24,7 +24,7 @@ import (
 var reasons = []string{"door", "holder", "pending", "caller", "memory", "costly", "large", "follow_ups", "feeds", "diverted", "unavailable", "other"}
 
 var reasonByDetail = map[string]string{
-	admit.DoorFull:        "door",
+	admit.GateFull:        "door",
 	origin.HolderFull:     "holder",
 	origin.TooManyPending: "pending",
 	budget.Refusal:        "memory",

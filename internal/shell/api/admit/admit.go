@@ -31,7 +31,7 @@ const Leeway = 100 * time.Millisecond
 
 // The details of the API's own refusals for overload.
 const (
-	DoorFull      = "this proxy has more requests than it can take"
+	GateFull      = "this proxy has more requests than it can take"
 	LargeRequests = "too many large requests are under way"
 	LargeAnswers  = "too many large answers are waiting for their clients"
 )

@@ -168,6 +168,9 @@ func (g *Gate[T]) Waiting() int {
 	return count
 }
 
+// Crowded reports whether more than a few wait. One or two may on an idle proxy, after a stall.
+func (g *Gate[T]) Crowded() bool { return g.Waiting() >= fewestPlaces }
+
 // InLine counts the requests that wait to start.
 func (g *Gate[T]) InLine() int {
 	if g.deadlines == nil {
@@ -191,7 +194,8 @@ func (g *Gate[T]) nextChore(now time.Duration) (step Step[T], found bool) {
 
 // Enters reports whether a request that a step has read may start at once. If not, TurnsAway is to be asked.
 func (g *Gate[T]) Enters(read *Step[T], now time.Duration) bool {
-	enters := g.open || g.HasRoom() && g.InLine() == 0 && !isStale(read.Since, now)
+	tooLate := isStale(read.Since, now) && g.Crowded()
+	enters := g.open || g.HasRoom() && g.InLine() == 0 && !tooLate
 	if enters {
 		g.returns.Count(now)
 		read.Task, read.shared = Start, false

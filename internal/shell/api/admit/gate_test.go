@@ -334,6 +334,17 @@ func TestAStallOfABusyProxyRefusesNobody(t *testing.T) {
 	}
 }
 
+func TestAStallOfAnIdleProxyRefusesNobody(t *testing.T) {
+	m, s := newModel(t), &stream{claim: shoppers, work: usualWork}
+	for range 3 {
+		m.arrive(s)
+	}
+	m.now += 2 * GatePatience
+	if m.play(time.Second); s.started() != len(s.guests) {
+		t.Errorf("%d are refused", s.refused())
+	}
+}
+
 func TestABurstThatCanBeServedInTimeIsNotRefused(t *testing.T) {
 	m, s := newModel(t), &stream{claim: shoppers, work: 50 * time.Microsecond}
 	m.reading, m.answering = 10*time.Microsecond, 25*time.Microsecond

@@ -288,6 +288,8 @@ func (k *Gatekeeper) rang() {
 	defer k.mu.Unlock()
 	if k.pressed {
 		k.timer.Stop()
+	}
+	if k.gate.Crowded() {
 		k.crowdedUntil = k.now() + GatePatience
 	}
 	k.polling, k.pressed = false, false
@@ -295,7 +297,7 @@ func (k *Gatekeeper) rang() {
 	k.proceed()
 }
 
-// Crowded reports whether anybody has lately waited for a poll.
+// Crowded reports whether the gate has lately been crowded at the end of a poll.
 func (k *Gatekeeper) Crowded() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -199,6 +199,20 @@ func TestAStepThatBlocksHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+// A crowded gate refuses a client that has closed its half of the connection.
+func TestAGateIsCrowdedOnlyIfManyWait(t *testing.T) {
+	inForecourt(t, func(t *testing.T, f *forecourt) {
+		f.arrive(perSlice + 1)
+		if f.ring(t); f.keeper.Crowded() {
+			t.Error("it is crowded by one")
+		}
+		f.arrive(2 * perSlice)
+		if f.ring(t); !f.keeper.Crowded() {
+			t.Error("it is not crowded by a slice's worth")
+		}
+	})
+}
+
 func TestAProxyThatIsShortOfTimeRationsHandshakes(t *testing.T) {
 	inForecourt(t, func(t *testing.T, f *forecourt) {
 		const cores, length = 0.5, 2 * time.Second

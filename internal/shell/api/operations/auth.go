@@ -100,7 +100,7 @@ func (s *Authenticator) Authenticate(x *Request, secret []byte) (now object.Mill
 		if errors.Is(err, errNoKeyYet) {
 			return 0, problem.Unavailable.Because("%v", err)
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			return 0, problem.Overloaded.Because(admit.DoorFull)
+			return 0, problem.Overloaded.Because(admit.GateFull)
 		} else if err != nil {
 			return 0, problem.Unauthorized.Because("%v", err)
 		}
