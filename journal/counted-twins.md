@@ -87,3 +87,17 @@ Both passed with their guard broken.
 The README's late answers (TIME-1) have no scenario of their own and no known cause, so they still fail the job.
 
 **Mutations.** Each breakage is built in a copy of one cache, made of hard links. We also thought of emptying one cache whenever it grows too large. But then all jobs would wait for a cold build, or each repeat it.
+
+No job has run whole yet. These parts ran once, on four cores of a busy machine:
+
+| Part | Result | For the whole job on 32 cores, computed |
+|---|---|---|
+| `quiet-e2e`, `quiet-rest` | passed, in 675 s and about 320 s | they run beside `stress`, which decides: about 20 minutes |
+| the audit's `power-cut-erases-region` | BRIEF-6 is BROKEN and listed, and the exit code is 0 | about five minutes, by earlier runs |
+| `fuzz`, at a tenth of its count | all 11 targets passed | about ten minutes on its lane |
+| two shards of 24 of the mutations | 103 of 104 were caught, in 9 and 13 minutes with the cold build. The first shard's folder stayed under 1.8 GB | about 20 minutes |
+| `stress`, the race detector, fresh seeds | not run | not known for the race detector |
+
+The survivor was "a revocation does not outwait the lease of a silent proxy". The wait for the island's shelves to fail over, 1.7 s, hid it. Its story now has a case in which they have failed over already.
+
+The two twins of the floods passed six times of six beside four to twelve busy loops and other tests. A breakage of a share of the cores is caught only if the victim can get more than that share, so it can survive on a full machine.
