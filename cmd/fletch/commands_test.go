@@ -120,6 +120,15 @@ func TestARefusedRecoverySaysWhichShelvesItHasGivenUp(t *testing.T) {
 	expectRun(t, "", []string{"recover", "7", "8", "--accept-data-loss", "--url", server.URL}, 1, "cannot be fenced", "shelves [7] have been given up")
 }
 
+func TestAShelfInAnOutageIsNotSaidToNeedNoRecovery(t *testing.T) {
+	status := &client.Status{Shelves: []client.ShelfStatus{{ID: 7, Holder: "a"}, {ID: 8, Holder: "b"}}, Outages: []client.Outage{{Groups: []uint32{7}}}}
+	for shelf, refused := range map[string]bool{"7": false, "8": true} {
+		if _, _, err := shelvesToRecover(t.Context(), nil, status, []string{shelf}); (err != nil) != refused {
+			t.Errorf("shelf %s gets %v", shelf, err)
+		}
+	}
+}
+
 func TestABulkDropAtVersion2AdvisesRaisingIt(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodDelete {
