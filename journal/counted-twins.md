@@ -68,6 +68,7 @@ On four cores of a busy machine, the dear hellos came to 60 to 71% of their boun
 |---|---|
 | The cores used, with a wider margin | What no share is charged for depends on the machine, as in bugs 864 and 1350. And a proxy without any guard takes little over one core |
 | A fixed number of answers a second | A faster machine overshoots it, unless it repeats today's estimates of cost |
+| A fixed number of answers before the verdict | Beside eight other clusters on four cores, the peer port answered 135 hellos of 200 in 90 s. After 10 s, one now suffices |
 | 1,000 waits, and some answers, for every flood | Heads in tiny records had one answer in 90 s, since the rest time out. And a slow sender cannot fill two cores with silent connections |
 
 ## What the gate no longer sees

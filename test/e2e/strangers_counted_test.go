@@ -62,7 +62,8 @@ type countedFlood struct {
 }
 
 // outlast floods a victim until all of this has come about, however slowly:
-//   - the victim has answered the flood so many times, and has made work wait so many times;
+//   - the victim has answered the flood so many times, and has made work wait so many times. Nothing is promised to
+//     the flood, and a starved victim answers little of it, so after ten seconds one answer will do;
 //   - each of two bystanders has made 20 reads that overtook the flood. One that queued behind its
 //     connections, of which there are at least 200, would see each of them answered first.
 //
@@ -93,6 +94,9 @@ func (f countedFlood) outlast(t *testing.T, answers int64, waits float64) (answe
 	for waited := 0.0; answered < answers || waited < waits || min(overtook[0], overtook[1]) < 20; answered = target.answered.Load() {
 		if ctx.Err() != nil {
 			t.Fatalf("the flood had %d answers and %.0f waits, and %v reads overtook it", answered, waited, overtook)
+		}
+		if time.Since(began) > 10*time.Second {
+			answers = min(answers, 1)
 		}
 		for i, b := range bystanders {
 			b.ask(http.MethodPut, object, "1")
