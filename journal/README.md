@@ -133,6 +133,7 @@ These were written after the fact.
 | [the-cliff](the-cliff.md) | why a proxy fell over at two thirds of its core |
 | [the-gate](the-gate.md) | bounding the time that clients take, in place of the door's quotas; what a refusal really costs |
 | [the-door-before-the-token](the-door-before-the-token.md) | why a new JWT waits before it is checked |
+| [true-windows](true-windows.md) | windows that go by the whole wait, and retries on news of a loss in place of timers and a budget |
 | [clients-under-overload](clients-under-overload.md) | waiting for a turn, and holding back only what would be refused |
 
 ## Surviving strangers and bad code

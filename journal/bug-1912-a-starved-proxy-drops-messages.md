@@ -1,6 +1,6 @@
 # Bug 1912: a proxy that is starved for 3 s drops the messages of its silent links
 
-State: open
+State: fixed
 
 Found by: the fixing of [bug 900](bug-900-pongs-hid-a-one-way-cut.md)
 
@@ -8,8 +8,8 @@ Found by: the fixing of [bug 900](bug-900-pongs-hid-a-one-way-cut.md)
 
 **Cause.** A starved proxy blames no link, so it sends nothing another way. Its next upkeep ends the link, and the unconfirmed frames go with it.
 
-**What a fix needs.** The other end may hang up first, or connect anew. So every lost link would have to hand its frames on, also to a peer that has restarted. That has not been tried.
+**Fix.** However a link ends, its unconfirmed frames go another way, or wait a second for one. What is then dropped is [reported to the core](true-windows.md).
 
-**Test.** `TestWhatASilentRelayHasNotConfirmedOutlastsItsLink` is expected to fail.
+**Test.** `TestWhatASilentRelayHasNotConfirmedOutlastsItsLink` shows it.
 
 **The gate.** `TestMessagesGoAroundABrokenPair` ran beside other packages, and under the race detector. With that detector on three overloaded cores, 13 of 60 cases failed. On idle ones and without it, none of 432 did. So it now has the tag `quiet`, with the same messages, faults and limits. The race detector no longer sees it, but does see the other tests of detours.

@@ -16,8 +16,8 @@ const (
 	Patience = 850 * time.Millisecond
 	// FirstSize is that of a window that has had no need to be larger.
 	FirstSize = 16
-	// Probes is how many requests may be under way to a holder that has fallen silent. Its first answer reopens the window.
-	Probes = 4
+	// silence is about as long as anybody waits.
+	silence = Patience - Step
 	// leastSize keeps a priority from starving.
 	leastSize = 1
 	// fullFor is how long a holder is taken to be full after it last was.
@@ -26,14 +26,18 @@ const (
 	spare = 2
 	// deepestCut is the most that one request takes off a window. It halves in a round trip.
 	deepestCut = 0.5
+	// network is about the longest that a request takes where nothing is full: it may cross the world, and fetch objects on its way.
+	network = 300 * time.Millisecond
+	// idleBelow is the wait in work queues below which all proxies on a request's way have time to spare.
+	idleBelow = Target / 8
 	// memory is about how many answers a round trip is averaged over, and how many ticks unused room lasts.
 	memory = 8
 )
 
-// Window is how many requests of one priority an origin may have under way to one holder. It is always
-// in force, so a holder's queue is bounded by the sum of the windows, whatever clients offer.
+// Window is how many requests of one priority an origin may have under way to one holder. It is always in force, and
+// a request keeps its place until it has ended. So a holder's queue is bounded by the sum of the windows, whatever clients offer.
 //
-// Its one signal is how long each request waited there. Until that has passed its target, a window in use
+// Its one signal is how long each request waited, beyond what the network takes. Until that has passed its target, a window in use
 // doubles in a round trip. From then on it changes by the difference from the target, as a part of the round trip, in
 // each round trip. That is just what fills or drains the queue, so it settles, as in FAST TCP. All add the same
 // spare, which evens their rates out. A higher priority waits less, so its windows stay open while
@@ -45,27 +49,28 @@ const (
 // that was stopped or replaced has a backlog to work off, and needs its windows wide.
 type Window struct {
 	*Contact
-	target     time.Duration
+	target time.Duration
+	// slack is the part of a trip that it overlooks, beside the network's.
+	slack      time.Duration
 	size       float64
 	first      float64
 	underWay   int
 	trip, wait time.Duration // their averages
+	idleTrip   time.Duration // the average trip of those that met no queue, less their waits for objects
 	fullAt     time.Duration // when a wait last passed the target
-	stuck      bool          // a request is overdue, and the holder silent
+	enteredAt  time.Duration // when a request last did
+	busySince  time.Duration // when one last found no other under way
 }
 
 // Contact is when a holder last answered. The windows of all priorities share it.
-type Contact struct {
-	heardAt     time.Duration
-	slowAt      time.Duration // when an answer last showed that an overdue request had not been lost
-	probedUntil time.Duration // each retry into silence adds its part of Patience
-}
+type Contact struct{ heardAt time.Duration }
 
 // NewWindow returns a window that starts with some size.
 func NewWindow(first int, priority object.Priority, contact *Contact) Window {
 	w := Window{Contact: contact, target: Target, size: float64(first), first: float64(first)}
 	if priority == object.High {
-		w.target += Step // a passing stall should not turn buyers away
+		w.target += Step  // a passing stall should not turn buyers away
+		w.slack = network // a full proxy delays all alike, and the others must give way first
 	}
 	return w
 }
@@ -89,29 +94,46 @@ func (w *Window) Widen(now time.Duration) {
 }
 
 // Use is the part of the window that is taken.
-func (w *Window) Use() float64 {
-	if w.stuck {
-		return float64(w.underWay) / min(w.size, Probes)
-	}
-	return float64(w.underWay) / w.size
-}
+func (w *Window) Use() float64 { return float64(w.underWay) / w.size }
 
-// Enter counts a request, until it is Answered or Lost, or Leaves.
-func (w *Window) Enter() { w.underWay++ }
+// Stalled reports whether one request should leave although there is no room. Those under way may all be stuck for reasons
+// of their own, and only an answer can show that, unless one has just shown the holder to be full. It is what TCP does with a closed window.
+func (w *Window) Stalled(now time.Duration) bool { return now-w.enteredAt >= Patience && !w.Full(now) }
+
+// Enter counts a request, until it is Answered or Leaves.
+func (w *Window) Enter(now time.Duration) {
+	if w.underWay == 0 {
+		w.busySince = now
+	}
+	w.underWay++
+	w.enteredAt = now
+}
 
 // Reopen adds a place for a request that goes to a new leader, so the window at most doubles. That leader works
 // off a whole window before its first answers have committed, and would then idle while the line expires.
 func (w *Window) Reopen() {
 	w.size++
-	w.stuck, w.fullAt = false, 0
+	w.fullAt = 0
 }
 
 // Leave frees a request's place, and draws no conclusion.
 func (w *Window) Leave() { w.underWay-- }
 
-// Answered takes a request's round trip, and the part of it in a holder's queue.
+// WholeWait is how long others have kept a request waiting, given its round trip, its longest wait in a work queue, and its wait for objects.
+//
+// A full proxy delays a request in many more places than its queue: in each hop, move and commit. So behind a queue, all counts that
+// the network does not explain. Without one, a long trip shows a slow link or disk, which a smaller window would not help.
+func (w *Window) WholeWait(trip, queued, gather time.Duration) time.Duration {
+	if queued >= idleBelow {
+		return max(queued, trip-max(w.idleTrip, network)-w.slack)
+	}
+	w.idleTrip += (min(trip-gather, time.Second) - w.idleTrip) / memory
+	return max(queued, gather-network)
+}
+
+// Answered takes a request's round trip, and its WholeWait.
 func (w *Window) Answered(trip, wait, now time.Duration) {
-	w.Heard(trip, wait, now)
+	w.measure(trip, wait, now)
 	change := 1 - float64(wait)/float64(w.target)
 	if w.Full(now) {
 		// A near origin hears of a change sooner, but must not act on it before the queue can have followed.
@@ -126,15 +148,13 @@ func (w *Window) Answered(trip, wait, now time.Duration) {
 	w.underWay--
 }
 
-// Heard takes an answer without changing the window, as for a request that was taken for lost.
-func (w *Window) Heard(trip, wait, now time.Duration) {
+func (w *Window) measure(trip, wait, now time.Duration) {
 	if w.trip == 0 {
 		w.trip = min(trip, Target)
 	}
 	w.trip += (min(trip, time.Second) - w.trip) / memory
 	w.wait += (wait - w.wait) / memory
-	w.heardAt, w.probedUntil = now, 0
-	w.stuck = false
+	w.Heard(now)
 	if wait > w.target {
 		w.fullAt = now
 	}
@@ -144,16 +164,8 @@ func (w *Window) Heard(trip, wait, now time.Duration) {
 func (w *Window) Full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
 
 // Strained reports whether the holder is known to be full, or to be silent.
-func (w *Window) Strained(now time.Duration) bool { return w.stuck || w.Full(now) }
-
-// Lost frees the place of a request that is overdue. If the holder is silent, it then gets only Probes.
-// If it answers, and is full, the request has probably waited longest of all, and will never say so.
-func (w *Window) Lost(now time.Duration) {
-	w.stuck = w.Silent(now)
-	if !w.stuck && w.Full(now) {
-		w.size = max(w.size-deepestCut, leastSize)
-	}
-	w.underWay--
+func (w *Window) Strained(now time.Duration) bool {
+	return w.Full(now) || w.underWay > 0 && now-max(w.heardAt, w.busySince) >= silence
 }
 
 // Tick takes back some of the room that is not in use, since nothing shows that the holder still has it.
@@ -183,27 +195,11 @@ func (w *Window) Gap(now time.Duration) time.Duration {
 	return w.trip / time.Duration(max(w.underWay, 1))
 }
 
+// Heard notes that the holder has answered.
+func (c *Contact) Heard(now time.Duration) { c.heardAt = now }
+
 // HeardAt is when the last answer came.
 func (c *Contact) HeardAt() time.Duration { return c.heardAt }
 
-// Slow takes the news that a request was answered although it was overdue, and had not been sent again.
-func (c *Contact) Slow(now time.Duration) { c.slowAt = now }
-
-// TakesRetry reports whether to send an overdue request again now, and if so counts it. While overdue
-// requests are being answered, the others are in the same queue. While nothing is answered, Probes find out as much as any number.
-func (c *Contact) TakesRetry(now time.Duration) bool {
-	const lately = Target + 2*Step
-	switch {
-	case c.slowAt != 0 && now-c.slowAt < lately:
-		return false
-	case now-c.heardAt < lately:
-		return true
-	case c.probedUntil >= now+Patience:
-		return false
-	}
-	c.probedUntil = max(c.probedUntil, now) + Patience/Probes
-	return true
-}
-
 // Silent reports whether the holder has not answered for about as long as anybody waits.
-func (c *Contact) Silent(now time.Duration) bool { return now-c.heardAt >= Patience-Step }
+func (c *Contact) Silent(now time.Duration) bool { return now-c.heardAt >= silence }

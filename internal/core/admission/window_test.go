@@ -93,7 +93,7 @@ func (m *model) send(o *modelOrigin) {
 		return
 	}
 	for at := m.now + o.oneWay; o.HasRoom(); {
-		o.Enter()
+		o.Enter(m.now)
 		m.arriving[at] = append(m.arriving[at], modelRequest{from: o, left: m.now, arrived: at})
 		if o.every > 0 {
 			return
@@ -230,7 +230,7 @@ func TestRoomThatIsNotUsedIsTakenBack(t *testing.T) {
 // fill sends all that a window has room for.
 func fill(w *Window) (sent int) {
 	for ; w.HasRoom(); sent++ {
-		w.Enter()
+		w.Enter(start)
 	}
 	return sent
 }
@@ -247,46 +247,61 @@ func TestNoPriorityOverdrawsItsWindow(t *testing.T) {
 func TestAHolderThatAnswersOnePriorityIsSilentForNone(t *testing.T) {
 	var contact Contact
 	high, low := NewWindow(FirstSize, object.High, &contact), NewWindow(FirstSize, object.Low, &contact)
-	high.Heard(Target, 0, start)
+	high.Heard(start)
 	if low.Silent(start+Patience/2) || !low.Silent(start+Patience) {
 		t.Error("its silence is not counted from that answer")
 	}
 }
 
 func TestASilentHolderGetsOnlyProbesButNeverNone(t *testing.T) {
-	w, now := newWindow(object.Normal), start
-	var sent []int
-	for range 20 {
-		sent = append(sent, fill(&w))
-		now += Patience
-		for range sent[len(sent)-1] {
-			w.Lost(now)
+	w, probes := newWindow(object.Normal), 0
+	fill(&w)
+	now := start
+	for ; now <= start+20*Patience; now += Patience / 10 {
+		if w.HasRoom() || w.Stalled(now) {
+			w.Enter(now)
+			probes++
 		}
 	}
-	if later := sent[1:]; slices.Min(later) == 0 || slices.Max(later) > Probes || w.Gap(now) != 0 {
-		t.Errorf("it got %v", sent)
+	if probes != 20 || w.Gap(now) != 0 || !w.Strained(now) {
+		t.Errorf("it got %d", probes)
 	}
 }
 
-func TestLossesShrinkAWindowWhileItsHolderAnswersAndIsFull(t *testing.T) {
+func TestAFullHolderGetsNoProbes(t *testing.T) {
 	w := newWindow(object.Normal)
-	w.Heard(Patience, Patience, start)
-	for range fill(&w) {
-		w.Lost(start)
-	}
-	if sent := fill(&w); sent != FirstSize/2 {
-		t.Errorf("it got %d", sent)
+	fill(&w)
+	if w.Answered(Patience, Patience, start+Patience); w.Stalled(start + 2*Patience) {
+		t.Error("it gets more than its window")
 	}
 }
 
 func TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain(t *testing.T) {
 	w := newWindow(object.Normal)
 	for range fill(&w) {
-		w.Lost(start)
+		w.Answered(2*Patience, w.WholeWait(2*Patience, 0, 0), start+2*Patience)
 	}
-	w.Heard(Patience, 0, start)
 	if sent := fill(&w); sent < FirstSize {
 		t.Errorf("it got %d", sent)
+	}
+}
+
+func TestAllOfATripCountsButWhatTheNetworkExplains(t *testing.T) {
+	const slow = 3 * network
+	w := newWindow(object.Normal)
+	if wait := w.WholeWait(slow, idleBelow, 0); wait != slow-network {
+		t.Errorf("behind a queue, the wait is %v", wait)
+	}
+	if wait := w.WholeWait(slow, 0, slow); wait != slow-network {
+		t.Errorf("the wait for objects is %v", wait)
+	}
+	for range 4 * memory {
+		if wait := w.WholeWait(slow, 0, 0); wait != 0 {
+			t.Fatalf("on a slow link, the wait is %v", wait)
+		}
+	}
+	if wait := w.WholeWait(slow, idleBelow, 0); wait > Target/2 {
+		t.Errorf("behind a short queue on that link, the wait is %v", wait)
 	}
 }
 
@@ -294,11 +309,11 @@ func TestAFarWindowGrowsBackQuicklyOnceTheQueueHasGone(t *testing.T) {
 	const trip = 400 * time.Millisecond
 	w := newWindow(object.Low)
 	for range 4 * memory {
-		w.Heard(trip, 2*Target, start)
+		w.measure(trip, 2*Target, start)
 	}
 	for range FirstSize {
 		for w.HasRoom() {
-			w.Enter()
+			w.Enter(start)
 		}
 		w.Answered(trip, Target/10, start+trip)
 	}

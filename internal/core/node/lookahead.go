@@ -130,7 +130,7 @@ func (l *lookahead) plan(now time.Duration) {
 	for _, a := range l.line {
 		r, isOp := a.message.(*wire.OpRequest)
 		foresees := func(s *shelfReplica) bool {
-			return now-a.at < requestLife-lineTime && s.open() && s.executor.Foresee(r, plan)
+			return !outlived(r, now-a.at+lineTime) && s.open() && s.executor.Foresee(r, plan)
 		}
 		if isOp && !slices.ContainsFunc(l.replicas.shelves, foresees) && l.offloads {
 			last = append(last, a)

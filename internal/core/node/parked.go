@@ -10,6 +10,8 @@ import (
 
 const (
 	parkedLimit = 16384
+	// parkedLife outlasts a failover. A message that has waited longer is at a dead end, and its retry will take another way.
+	parkedLife = 1500 * time.Millisecond
 	// parkedFew is how many messages are retried on any news. More wait for news that concerns this proxy, or for a tick.
 	parkedFew = 256
 	// retriesPerTick is how many the ticks retry, on average. All at every tick would leave a
@@ -37,7 +39,10 @@ type parkedMessage struct {
 }
 
 func (p *parked) park(from object.ProxyID, m wire.Message) {
-	until := p.env.Now + lifeOf(m)
+	until := p.env.Now + parkedLife
+	if r, isOp := m.(*wire.OpRequest); isOp {
+		until = min(until, p.env.Now+r.Left)
+	}
 	if p.retrying != nil && p.retrying.message == m {
 		until = p.retrying.until
 	}

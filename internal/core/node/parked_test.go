@@ -10,7 +10,7 @@ func TestParkingAgainDoesNotExtendTheDeadline(t *testing.T) {
 	p := parked{env: f.Env}
 	p.park(2, request(1))
 	for _, want := range []int{1, 0} {
-		f.Now += requestLife * 2 / 3
+		f.Now += parkedLife * 2 / 3
 		p.retryAll()
 		p.retry(p.park)
 		if p.len() != want {

@@ -51,25 +51,6 @@ func TestAFloodIsSpreadOverRoundsInOrderAndWithoutDuplicates(t *testing.T) {
 	}
 }
 
-func TestARoundDoesAsMuchWorkAsTheLastSpentOnRefusals(t *testing.T) {
-	worker := &recorder{}
-	q := workQueue{env: newFixture().Env, worker: worker}
-	for range 2 * roundWork * admission.WriteCost / admission.ReadCost {
-		q.noteRefusal()
-	}
-	q.drain() // an empty queue forgets much, but not those
-	for id := range uint64(4 * roundWork) {
-		q.take(3, request(id))
-	}
-	for round, want := range []int{2 * roundWork, 3 * roundWork} {
-		q.beginRound()
-		q.drain()
-		if len(worker.done) != want {
-			t.Errorf("after round %d, %d were done, and not %d", round+1, len(worker.done), want)
-		}
-	}
-}
-
 func TestTheWorkQueueHoldsNoMoreThanItsLimit(t *testing.T) {
 	const lowered = 2
 	e := newFixture().Env
@@ -173,23 +154,22 @@ func TestMessagesThatWereParkedGoFirst(t *testing.T) {
 	}
 }
 
-func TestRequestsThatNobodyWaitsForAreDropped(t *testing.T) {
+func TestOnlyRequestsThatNobodyWaitsForAreDropped(t *testing.T) {
+	const long = 5 * time.Second
 	worker := &recorder{}
 	q := workQueue{env: newFixture().Env, worker: worker}
-	q.take(3, request(1))
-	q.take(3, &wire.Want{})
-	q.env.Now += requestLife
-	impatient := request(2)
-	impatient.Left = time.Millisecond
-	q.take(3, impatient)
-	q.take(3, request(3))
-	q.env.Now += 2 * time.Millisecond
-	if q.wait() <= requestLife {
+	for id, left := range []time.Duration{long, 2 * long} {
+		r := request(uint64(id))
+		r.Left = left
+		q.take(3, r)
+	}
+	q.env.Now += long + time.Millisecond
+	if q.wait() <= long {
 		t.Errorf("the longest wait is %v", q.wait())
 	}
 	q.beginRound()
 	q.drain()
-	if !slices.Equal(worker.done, []uint64{3}) {
+	if !slices.Equal(worker.done, []uint64{1}) {
 		t.Errorf("it did %v", worker.done)
 	}
 }

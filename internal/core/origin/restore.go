@@ -52,7 +52,7 @@ const (
 // Restore has the shelves of some objects' buckets create them. Doing it again is harmless, whatever the outcome.
 func (o *restorer) Restore(objects []wire.Restored, timeout time.Duration, done func(object.Outcome)) {
 	missing := len(objects)
-	batch := o.requests.start(nil, timeout, func(r *request) { r.freeRetry = true }, func(reply wire.Message) (over bool) {
+	batch := o.requests.start(nil, timeout, func(r *request) { r.resendAt = r.deadline }, func(reply wire.Message) (over bool) {
 		switch piece, answered := reply.(*wire.RestoreResponse); {
 		case !answered:
 			done(object.Outcome{Status: object.TimedOut, Detail: "some shelves have not stored their share in time"})

@@ -5,76 +5,55 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Silence has two causes. If a request was lost, only a retry helps. If it is in the queue
-// of a proxy that has too much to do, a retry makes that queue grow faster than it drains.
-// So a request is retried freely only after a change of leader that explains its loss. All
-// other retries come out of a budget, which is ample for stray losses and small beside the
-// number of first tries. The budgets of all origins together would still bury one holder, so
-// its answers have a say too: see admission.Contact.TakesRetry.
+// Silence has two causes. If a request was lost, only a retry helps. If it is in the queue of a proxy that has too much
+// to do, a retry makes that queue grow faster than it drains. Its age cannot tell the two apart. So it is sent again on
+// news that explains a loss: a shelf has a new leader, or a link has lost messages. Holders drop nothing that is awaited.
+//
+// Some losses leave no news here, as on a link between two other proxies. For those there is lostAfter. The windows keep
+// waits far below that, and such a retry has a place in one. So even then a holder gets only a window's worth in that time.
 
 const (
-	// resendAfter is well above any wait on a healthy cluster.
-	resendAfter = 800 * time.Millisecond
+	// lostAfter leaves a request that was silently lost a second for its retry, of the three that a bad day allows.
+	lostAfter = 2 * time.Second
+	// longestTrip is well above any wait on a healthy cluster.
+	longestTrip = 800 * time.Millisecond
 	// resendDeferredAfter is for a call that is known to have arrived, and to wait for its turn.
 	resendDeferredAfter = 3 * time.Second
 	// inTransit is how long a request may simply be on its way.
 	inTransit = 330 * time.Millisecond
 	// newsTime delays a retry until the proxies on its way have heard of the new leader too.
 	newsTime = 20 * time.Millisecond
-
-	maxRetryBudget   = 256
-	retriesPerSecond = 10
-	retriesPerAnswer = 0.02
-	// retriesPerCure is earned when a retry is answered, so that many real losses are soon made good.
-	retriesPerCure = 1
 	// maxBenignRetries is how many of a request's tries may be put down to lost leaders.
 	maxBenignRetries = 6
 )
 
-// retryBudget is a token bucket. It fills with time and with answers.
-type retryBudget struct {
-	allowance float64
-	at        time.Duration
-	dueAt     time.Duration // when the retries after a change of leader are due, or 0
-}
-
-func (r *retryBudget) earn(n float64) { r.allowance = min(r.allowance+n, maxRetryBudget) }
-
-func (r *retryBudget) heard(reply wire.Message) {
-	if answer, ok := reply.(*wire.Answer); ok && answer.Retry {
-		r.earn(retriesPerCure)
-	} else {
-		r.earn(retriesPerAnswer)
-	}
-}
-
-func (r *retryBudget) tick(now time.Duration) {
-	r.earn((now - r.at).Seconds() * retriesPerSecond)
-	r.at = now
-}
-
 func (t *tracker) transmit(r *request) {
 	r.sends++
 	r.misses++
-	r.sentAt = t.env.Now
-	r.resendAt = t.env.Now + r.overdueAfter()*time.Duration(min(r.misses+1, 4))/2
+	r.resendAt = t.env.Now + r.patience()
 	r.send(r)
-	r.leaderChanged = false
+	r.leaderChanged, r.inDoubt = false, false
 }
 
-// overdueAfter is longer behind a holder that is slow to answer.
-func (r *request) overdueAfter() time.Duration { return max(resendAfter, r.slowest()) }
-
-// slowest is how long a request is most likely still on its way, by its window.
-func (r *request) slowest() time.Duration {
-	if r.place.window == nil {
-		return 0
+// patience is how long a try is given without news. Requests for no object, such as commands, are few, and
+// wait behind no crowd. Whoever cannot serve one drops it.
+func (r *request) patience() time.Duration {
+	if len(r.keys) == 0 {
+		return longestTrip
 	}
-	return r.place.Slowest()
+	return lostAfter
+}
+
+// overdue reports whether a request has been under way for longer than most of its window's take. Whatever has
+// put off its resendAt, such as its size, puts this off as much.
+func (r *request) overdue(now time.Duration) bool {
+	age := now - (r.resendAt - r.patience())
+	return age >= inTransit && (r.place.window == nil || age >= r.place.Slowest())
 }
 
 // benignRetry reports whether the try under way is the first since a change of leader.
@@ -94,11 +73,17 @@ func (t *tracker) hurry(shelf object.ShelfID) {
 			r.leaderChanged = true
 			r.resendAt = soon
 			t.blame(r)
-		} else {
-			r.resendAt = min(r.resendAt, max(r.sentAt+inTransit, soon))
 		}
 	}
-	t.retries.dueAt = cmp.Or(t.retries.dueAt, soon)
+	t.newsDue = cmp.Or(t.newsDue, soon)
+	t.Doubt()
+}
+
+// Doubt takes the news that messages have been lost. Each request under way may be among them, and is retried once it is overdue.
+func (t *tracker) Doubt() {
+	for _, r := range t.order {
+		r.inDoubt = true
+	}
 }
 
 // blame counts a lost leader against an operation, and has the next tick end it
@@ -116,41 +101,43 @@ func (t *tracker) blame(r *request) {
 
 // Wake is when Resend will next have something to do before a tick, if it will.
 func (t *tracker) Wake() (at time.Duration, needed bool) {
-	return t.retries.dueAt, t.retries.dueAt != 0
+	return t.newsDue, t.newsDue != 0
 }
 
 // Resend sends the retries that a change of leader has made due.
 func (t *tracker) Resend() {
 	if at, needed := t.Wake(); needed && t.env.Now >= at {
-		t.retries.dueAt = 0
+		t.newsDue = 0
 		t.resend()
 		t.windows.fill()
 	}
 }
 
 func (t *tracker) resend() {
-	var overdue []*request
 	for _, r := range t.order {
-		switch {
-		case t.env.Now < r.resendAt || t.env.Now >= r.deadline || t.pending[r.id] == nil:
-		case r.leaderChanged:
+		switch now := t.env.Now; {
+		case now >= r.deadline || t.pending[r.id] == nil:
+		case r.leaderChanged && now >= r.resendAt:
 			t.windows.renew(&r.place)
 			t.retry(r)
-		case r.freeRetry:
-			t.transmit(r)
-		case t.env.Now-r.sentAt >= r.slowest(): // the holder may have slowed down since
-			overdue = append(overdue, r)
-		}
-	}
-	// They take turns, or those for a shelf that is stuck would starve the rest.
-	slices.SortStableFunc(overdue, func(a, b *request) int { return cmp.Compare(a.resendAt, b.resendAt) })
-	for _, r := range overdue {
-		if t.retries.allowance >= 1 && (r.place.window == nil || r.place.TakesRetry(t.env.Now)) {
-			t.retries.allowance--
-			r.place.doubled = true
+		case r.inDoubt && !r.leaderChanged && r.overdue(now), now >= r.resendAt && t.findPlace(r):
 			t.retry(r)
 		}
 	}
+}
+
+// findPlace reports whether a request may be retried for mere silence. One that has left by no window, such as a
+// listing's read, needs a place in one for that, since nothing else bounds how many there are.
+func (t *tracker) findPlace(r *request) bool {
+	if r.place.leftAt != 0 || len(r.keys) == 0 {
+		return true
+	}
+	w := t.windows.choose(r.keys, object.Low)
+	if !w.HasRoom() {
+		return false
+	}
+	r.place = t.windows.enter(w, admission.Claim{Priority: object.Low})
+	return true
 }
 
 func (t *tracker) retry(r *request) {

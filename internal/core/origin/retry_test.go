@@ -1,31 +1,44 @@
 package origin
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
+var anyKey = []object.Key{"k"}
+
+// loneTracker is that of a cluster's only proxy.
+func loneTracker() *tracker {
+	only := &atlas.Atlas{Regions: []atlas.Region{{Name: "a"}}, Proxies: []atlas.Proxy{{ID: 1, Name: "a-1"}}}
+	e := env.New(1, atlas.NewView(only), time.Minute, slog.New(slog.DiscardHandler), func(object.ProxyID, wire.Message) {})
+	return newTracker(e, locate.NewRouter(e), 0)
+}
+
 // firstRetry is how long a request goes unanswered before it is sent again. It leaves some time after its
-// window has seen answers that waited in a queue, and then hears that some other shelf has a new leader.
+// window has seen answers that waited in a queue, and then hears of a loss.
 func firstRetry(wait, idle time.Duration) time.Duration {
 	const tick, network = 10 * time.Millisecond, 20 * time.Millisecond
-	e := &env.Env{Now: time.Minute}
-	requests := newTracker(e, nil, 0)
+	requests := loneTracker()
+	e := requests.env
 	w := requests.windows.of(1, plainLane, object.Normal)
 	for range 50 {
-		w.Heard(network+wait, wait, e.Now)
+		w.Enter(e.Now)
+		w.Answered(network+wait, wait, e.Now)
 	}
 	for end := e.Now + idle; e.Now < end; e.Now += tick {
 		requests.tick()
 	}
 	left := e.Now
-	r := requests.startAt(requests.windows.enter(w, admission.Claim{}), nil, span{left, left + time.Minute}, func(*request) {}, nil)
-	requests.hurry(2)
+	r := requests.startAt(requests.windows.enter(w, admission.Claim{}), anyKey, span{left, left + time.Minute}, func(*request) {}, nil)
+	requests.Doubt()
 	for r.sends == 1 {
 		e.Now += tick
 		requests.tick()
@@ -33,7 +46,7 @@ func firstRetry(wait, idle time.Duration) time.Duration {
 	return e.Now - left
 }
 
-func TestNewsOfALeaderHastensRetriesUnlessTheyWaitInAQueue(t *testing.T) {
+func TestNewsOfALossHastensRetriesUnlessTheyWaitInAQueue(t *testing.T) {
 	if after := firstRetry(0, 0); after != inTransit {
 		t.Errorf("with no queue, the retry came after %v", after)
 	}
@@ -43,7 +56,7 @@ func TestNewsOfALeaderHastensRetriesUnlessTheyWaitInAQueue(t *testing.T) {
 }
 
 func TestAQueueThatIsLongGoneDelaysNoRetry(t *testing.T) {
-	if after := firstRetry(time.Second, time.Minute); after > 3*time.Second {
+	if after := firstRetry(2*admission.Patience/3, time.Minute); after >= lostAfter {
 		t.Errorf("the retry came after %v", after)
 	}
 }
@@ -56,12 +69,12 @@ type burst struct {
 }
 
 func newBurst(size int) *burst {
-	e := &env.Env{Now: time.Minute}
-	b := &burst{tracker: newTracker(e, nil, 0)}
+	b := &burst{tracker: loneTracker()}
+	e := b.env
 	b.window = b.windows.of(1, plainLane, object.Normal)
 	for range size {
 		p := b.windows.enter(b.window, admission.Claim{})
-		b.sent = append(b.sent, b.startAt(p, nil, span{e.Now, e.Now + time.Minute}, func(*request) {}, func(wire.Message) bool { return true }))
+		b.sent = append(b.sent, b.startAt(p, anyKey, span{e.Now, e.Now + time.Minute}, func(*request) {}, func(wire.Message) bool { return true }))
 	}
 	return b
 }
@@ -73,43 +86,59 @@ func (b *burst) advance(length time.Duration) {
 	}
 }
 
-func TestASilentHolderGetsFewRetriesUntilItAnswersOne(t *testing.T) {
-	b := newBurst(100)
-	if b.advance(resendAfter + admission.Patience); b.Resends == 0 || b.Resends > 3*admission.Probes {
+func TestSilenceAloneFreesNoPlaceAndIsRetriedOnlyAsALastResort(t *testing.T) {
+	const size = 100
+	b := newBurst(size)
+	use := b.window.Use()
+	if b.advance(lostAfter - 10*time.Millisecond); b.Resends != 0 {
 		t.Fatalf("%d were sent again into the silence", b.Resends)
 	}
-	b.Hear(b.sent[0].id, &wire.Answer{Retry: true})
-	b.advance(10 * time.Millisecond)
-	for i, r := range b.sent {
-		if r.sends == 1 {
-			t.Fatalf("request %d was not sent again, though the first had been lost", i)
-		}
+	if b.advance(lostAfter); b.Resends != size || b.window.Use() != use {
+		t.Errorf("%d of %d were sent again, and the window's use went from %.1f to %.1f", b.Resends, size, use, b.window.Use())
 	}
 }
 
-func TestNothingIsSentAgainWhileOverdueRequestsAreBeingAnswered(t *testing.T) {
-	b := newBurst(100)
-	b.advance(resendAfter)
-	probes := b.Resends
-	for _, r := range b.sent[probes:] {
-		b.Hear(r.id, &wire.Answer{})
-		b.advance(20 * time.Millisecond)
+func TestALinksLossHasEachRequestUnderWayRetriedOnce(t *testing.T) {
+	const size = 100
+	b := newBurst(size)
+	b.Doubt()
+	b.Doubt()
+	b.Hear(b.sent[0].id, &wire.Answer{})
+	later := b.start(anyKey, time.Minute, func(*request) {}, nil)
+	if b.advance(inTransit - 10*time.Millisecond); b.Resends != 0 {
+		t.Fatalf("%d were sent again that may be on their way", b.Resends)
 	}
-	if b.Resends > probes {
-		t.Errorf("%d were sent again after the probes", b.Resends-probes)
+	if b.advance(time.Second); b.Resends != size-1 || later.sends != 1 {
+		t.Errorf("%d of %d were sent again, and a later one %d times", b.Resends, size-1, later.sends-1)
+	}
+}
+
+func TestStuckRequestsDoNotShutAWindowForGood(t *testing.T) {
+	b, left := newBurst(admission.FirstSize), 0
+	for range admission.FirstSize {
+		b.advance(admission.Patience / 4)
+		b.windows.apply(b.window, admission.Claim{}, span{b.env.Now, b.env.Now + time.Minute}, func(p place, refusal *wire.Answer) {
+			if refusal == nil {
+				left++
+				b.windows.answered(&p, &wire.Answer{})
+			}
+		})
+	}
+	if left != admission.FirstSize {
+		t.Errorf("%d of %d have left", left, admission.FirstSize)
 	}
 }
 
 func TestAWindowIsOpenToANewLeaderBeforeThatHasAnswered(t *testing.T) {
 	b := newBurst(100)
-	b.advance(resendAfter)
+	b.advance(longestTrip)
 	for _, r := range b.sent {
 		r.leaderChanged, r.resendAt = true, 0
 	}
 	b.advance(10 * time.Millisecond)
 	room := 0
 	for ; b.window.HasRoom(); room++ {
-		b.window.Enter()
+		b.window.Enter(b.env.Now)
 	}
 	if room != admission.FirstSize {
 		t.Errorf("there is room for %d", room)
@@ -129,7 +158,7 @@ func TestAQuickFailoverOpensAWindowAndItsBacklogDoesNotShrinkIt(t *testing.T) {
 	for _, r := range b.sent {
 		b.Hear(r.id, &wire.Answer{Waited: failover})
 	}
-	if b.window.Enter(); b.window.Use() > 0.5/admission.FirstSize {
+	if b.window.Enter(b.env.Now); b.window.Use() > 0.5/admission.FirstSize {
 		t.Errorf("the window has shrunk to %.1f", 1/b.window.Use())
 	}
 }

@@ -33,7 +33,7 @@ const (
 // reader's question and its answer. The holder takes all values at that one instant, so any part of an answer
 // is an atomic read. Nothing is ever answered from an earlier batch.
 //
-// No stop retries. If a batch is lost, its readers' own timers have them ask again, straight.
+// No stop retries. If a batch is lost, its readers ask again, straight.
 type SharedReads struct {
 	env      *env.Env
 	router   *locate.Router
@@ -177,7 +177,7 @@ func (s *SharedReads) send(l *sharedLine) {
 		return
 	}
 	holder := s.router.Holder(l.shelf)
-	s.requests.start(nil, resendAfter, func(r *request) {
+	s.requests.start(nil, longestTrip, func(r *request) {
 		r.shared = true
 		if r.sends == 1 {
 			b.read.Stop, b.read.ReplyTo = stop, s.requests.replyTo(r)

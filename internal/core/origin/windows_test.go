@@ -18,7 +18,7 @@ func TestOnlyAHotHoldersOwnAnswersWidenItsWindow(t *testing.T) {
 		var places []place
 		for range 5 {
 			for i := range places {
-				ws.answered(&places[i], &wire.Answer{Shelf: answerer})
+				ws.answered(&places[i], &wire.Answer{Shelf: answerer, Outcome: object.Outcome{Status: object.Rejected}})
 			}
 			for places = nil; w.HasRoom(); {
 				places = append(places, ws.enter(w, admission.Claim{}))

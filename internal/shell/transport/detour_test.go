@@ -145,9 +145,6 @@ func TestPongsDoNotPutOffThePingForUnconfirmedFrames(t *testing.T) {
 
 // A starved proxy blames no link, so its upkeep is the first to find that the relay is silent.
 func TestWhatASilentRelayHasNotConfirmedOutlastsItsLink(t *testing.T) {
-	if knownbug.Fails(t, 1912, `the message is lost`) {
-		return
-	}
 	table := newTable(nil, 3, 4)
 	l := &Links{base: table.base, table: table, sender: &sender{base: table.base, table: table, output: &tape{}}}
 	relay := table.peer(3)
@@ -165,6 +162,24 @@ func TestWhatASilentRelayHasNotConfirmedOutlastsItsLink(t *testing.T) {
 	}
 	if l.sender.flush(); len(table.peer(4).conn.unconfirmed.frames) == 0 && len(l.sender.parked.frames) == 0 {
 		t.Error("the message is lost, though another relay is up")
+	}
+}
+
+func TestALossIsReportedOnceWhenItsPeerIsHeardAgain(t *testing.T) {
+	table, reports := newTable(nil, 3, 4), 0
+	l := &Links{base: table.base, table: table, sender: &sender{base: table.base, table: table, output: &tape{}}, onLost: func() { reports++ }}
+	const far, other object.ProxyID = 5, 4
+	hear := func(from object.ProxyID) {
+		l.dispatch(table.peer(3).conn, frame{kind: frameMessages, from: from, to: l.self}, l.now())
+	}
+	l.sender.park(frame{kind: frameMessages, from: l.self, to: far}, nil, l.now())
+	l.sender.retryParked(l.now() + 2*parkedLife)
+	if hear(other); reports != 0 {
+		t.Fatal("it was reported while a retry might be lost too")
+	}
+	hear(far)
+	if hear(far); reports != 1 {
+		t.Errorf("it was reported %d times", reports)
 	}
 }
 

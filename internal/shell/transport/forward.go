@@ -49,17 +49,33 @@ func (s *sender) tryForward(f frame, came *peer, now time.Duration) bool {
 func (s *sender) reroute(c *conn, now time.Duration) {
 	for frames := c.unconfirmed.take(); len(frames) > 0; {
 		f, rest, _ := cutFrame(frames)
-		// Whence another's frame came is forgotten, so it counts as a neighbour's, which has the fewest ways to go.
-		came := s.table.peer(s.self)
-		if f.from == s.self && f.kind == frameMessages {
-			came = nil
-		}
 		if f.to == c.peer.id && (!c.peer.broken(now) || !c.peer.detour.open(now)) {
 			c.unconfirmed.keep(frames[:len(frames)-len(rest)])
-		} else if !s.tryForward(f, came, now) {
-			s.park(f, came, now)
+		} else {
+			s.sendAgain(f, now)
 		}
 		frames = rest
+	}
+}
+
+// rerouteStray sends another way what links had not confirmed when they ended.
+func (s *sender) rerouteStray(now time.Duration) {
+	for len(s.table.stray) > 0 {
+		var f frame
+		f, s.table.stray, _ = cutFrame(s.table.stray)
+		s.sendAgain(f, now)
+	}
+	s.table.stray = nil
+}
+
+func (s *sender) sendAgain(f frame, now time.Duration) {
+	// Whence another's frame came is forgotten, so it counts as a neighbour's, which has the fewest ways to go.
+	came := s.table.peer(s.self)
+	if f.from == s.self && f.kind == frameMessages {
+		came = nil
+	}
+	if !s.tryForward(f, came, now) {
+		s.park(f, came, now)
 	}
 }
 
@@ -84,7 +100,7 @@ type parkedFrame struct {
 
 func (s *sender) park(f frame, came *peer, now time.Duration) {
 	if s.parked.bytes+len(f.body) > maxParkedBytes || len(s.parked.frames) == maxParked {
-		s.counts.Dropped++
+		s.drop(s.table.peer(f.to))
 		return
 	}
 	s.parked.frames = append(s.parked.frames, parkedFrame{f, came, now})
@@ -96,7 +112,7 @@ func (s *sender) retryParked(now time.Duration) {
 	s.parked = parkedFrames{}
 	for _, w := range waiting {
 		if now-w.since > parkedLife {
-			s.counts.Dropped++
+			s.drop(s.table.peer(w.to))
 		} else if !s.tryForward(w.frame, w.came, now) {
 			s.park(w.frame, w.came, w.since)
 		}

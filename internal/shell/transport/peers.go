@@ -27,6 +27,7 @@ type peerTable struct {
 	rank      int           // this proxy's position among its region's members
 	lastLink  time.Duration // when this proxy last had any link, and was not behind
 	lastSwap  time.Duration // when a relay was last given up without having failed
+	stray     []byte        // the unconfirmed frames of links that have ended, until the next flush
 }
 
 func newPeerTable(b *base) *peerTable {
@@ -45,6 +46,7 @@ type peer struct {
 	direct   bool // in this proxy's region or one of its Raft groups
 	dialOnce bool // a relay could not reach it, so it is worth one attempt to dial
 	cut      bool // by emulation
+	lost     bool // messages to or from it may have been, since it was last heard
 	stalled  bool // its last link ended while it was overdue
 
 	conn      *conn
@@ -271,13 +273,15 @@ func anyHealthy(peers []*peer) (chosen *peer) {
 	return chosen
 }
 
-// hangUp ends the link to a peer, if there is one.
+// hangUp ends the link to a peer, if there is one. What that has not confirmed goes another way.
 func (t *peerTable) hangUp(p *peer, why error) {
 	if p.conn == nil {
 		return
 	}
 	if t.ctx.Err() == nil && !errors.Is(why, errUnwanted) {
 		t.log.Info("link lost", "peer", p.name, "reason", why)
+		p.lost = true
+		t.stray = append(t.stray, p.conn.unconfirmed.take()...)
 	}
 	p.conn.socket.abort()
 	p.stalled = p.conn.overdue

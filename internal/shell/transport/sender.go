@@ -108,13 +108,21 @@ func (s *sender) send(target *peer, m wire.Message) {
 // prepare readies a link to take a frame for target, if it has room.
 func (s *sender) prepare(c *conn, target *peer, now time.Duration) bool {
 	if c.out.size()+c.socket.backlogged() >= maxQueued {
-		s.counts.Dropped++
+		s.drop(target)
 		return false
 	}
 	c.pingDue = c.pingDue || now-c.pinged > probeDirectEvery || c.peer != target && now-c.pinged > probeEvery
 	c.used = now
 	s.touch(c, now)
 	return true
+}
+
+// drop counts a frame that is given up. Its target may be unknown.
+func (s *sender) drop(target *peer) {
+	s.counts.Dropped++
+	if target != nil {
+		target.lost = true
+	}
 }
 
 // touch puts a link on the list for the next flush.
@@ -172,7 +180,9 @@ func (l *Links) SetPace(pace, gap time.Duration) {
 }
 
 func (s *sender) flush() {
-	now, lingering, pace := s.now(), s.dirty[:0], time.Duration(s.pace.Load())
+	now := s.now()
+	s.rerouteStray(now)
+	lingering, pace := s.dirty[:0], time.Duration(s.pace.Load())
 	linger := min(max(time.Duration(len(s.dirty))*time.Millisecond, leastLinger), mostLinger)
 	for _, c := range s.dirty {
 		due := c.wrote + max(pace, c.pace)

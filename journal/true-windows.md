@@ -1,0 +1,60 @@
+# Windows that are true bounds
+
+## The problem
+A window was meant to bound what a holder has to do. It leaked in four ways, and each leak had a rule of its own to limit the harm.
+
+| The leak | The rule against it |
+|---|---|
+| Its signal was the longest wait in one work queue. A request also waits for its objects, and in every hop, move and commit of a full proxy | none |
+| After 0.8 s a timer freed the place of a request that was still under way | a state "stuck", with four probes |
+| The same timer sent the request again | a budget, and three rules on when a holder takes a retry |
+| A holder dropped what had queued for 1.5 s, though the cart had come already | the timer |
+
+An early rejection also widened the window of a holder that it never reached. In a simulated sell-out, the widest window grew from 60 to 384, and the holder's queue from 3,000 to 32,000.
+It dropped 11,000 holds a second, and ran 6,900 calls in place of 14,000. With only the holder's own answers counted, three seeds ran 13,900 to 15,700, and checkouts' p99 after a kill fell from 1.8 to 2.8 s to 0.35 s.
+
+## The design
+- **The signal** is the whole trip beyond the network's, if the request met a queue. Otherwise it is the wait for objects beyond the network's. `high` overlooks 300 ms more of a trip.
+- **Only its end frees a request's place.** A window that has let nothing through for 0.85 s lets one probe through, unless its holder is known to be full.
+- **A request is sent again on news:** a new leader, or a link that has lost messages. Without news it is sent again after 2 s, and needs a place in a window for that.
+- **A holder drops only what nobody waits for.** So work is shed at the origin, before it has moved an object.
+- **The line is short as soon as the holder is full.** It used to allow 0.85 s until refusals had gone on for that long.
+
+A link reports a loss when it next hears the proxy concerned. Only its two ends hear of it, so a loss between two other proxies costs the 2 s.
+
+## What each change gained
+Timed simulator, with the door still in place. A cell has answers a second, and the p99 of admitted checkouts in ms, during a surge of 6 s. The first two columns are means of two seeds.
+
+| Signal | One block, 3,000 a second, cores 15 times slower | Baskets, 1,500, 25 times slower | 429s while a region is 300 ms slower, with time to spare |
+|---|---|---|---|
+| before | 964; 1,872 | 389; 3,777 | 10 |
+| the work queue, with the new places and retries | 944; 1,885 | 408; 3,740 | 31 |
+| and the wait for objects, less 300 ms | 938; 1,886 | 408; 3,746 | 10 |
+| the trip, less 300 ms | 1,104; 1,490 | 396; 3,248 | 884 |
+| the trip, less 300 ms and the commit | 1,062; 1,625 | 445; 3,238 | 962 |
+| the trip, less twice the furthest round trip and the commit | 1,043; 1,626 | 423; 3,508 | 884 |
+
+So places and retries alone gain nothing here, and only the trip sees a full proxy. But it takes a slow link for one, and refuses shoppers to no purpose.
+Counting the trip only behind a queue brought those refusals down to 103, from 921 on that seed.
+
+Those beds spend most of their time on refusals. On 15 proxies that are 8 times slower, the holder is the limit:
+
+| Seed 1; seed 2 | One block, 6,000 a second | Baskets, 3,500 a second |
+|---|---|---|
+| before | 3,290; 1,143 and 3,345; 848 | 2,776; 1,403 and 915; 5,222 |
+| the chosen signal | 3,326; 1,230 and 3,347; 934 | 2,739; 1,448 and 905; 4,775 |
+| and a short line once the holder is full | 3,306; 940 and 3,331; 862 | 2,793; 966 and 927; 4,128 |
+| that, and a line of only 200 ms in a rush | 3,311; 927 and 3,328; 849 | 2,810; 964 and 946; 4,363 |
+| **that, and slack for `high`**, on a later tree | 3,300; 858 and 3,323; 855 | 2,784; 958 and 2,786; 973 |
+
+Most of an admitted checkout's wait was in the line, in the surge's first two seconds. The throughput has not changed.
+
+## What failed
+- **The same signal for all priorities.** A full proxy delays every hop alike, so checkouts' windows closed with the others. With the short line, over 1% of them were refused where browsing filled the proxies, and their p99 rose from 1.3 to 1.9 s. With the slack it is 1.5 s.
+- **Ignoring every answer from another shelf in a hot window.** Baskets are often answered elsewhere, and their long waits then closed nothing. Only rejections are ignored.
+- **A probe every 0.4 s, whatever the holder's state.** Thirty windows at each of 15 origins could leak as much as the holders served.
+- **2 s for every request.** Joins and commands rely on quick retries, since a proxy that does not lead the atlas drops them. Requests for no object keep 0.8 s.
+- **A cut of a whole place for a very late answer,** in place of half. Seed 2's p99 fell from 4.6 to 3.7 s, which is no cure.
+
+Seed 2 of the baskets is no queue that a window could shorten. The windows close to about 20 requests at each origin, and those still wait a second.
+Busy objects go round among the three shelves of the centre's region, even before the surge. On the later tree that seed no longer falls into this state, with the slack or without, so that is chance and no cure.
