@@ -21,20 +21,22 @@ import (
 // stalled is a cluster that has answered one write, and keeps all others waiting for 10 s.
 type stalled struct {
 	*client.Client
-	probes atomic.Int32
-	mu     sync.Mutex
-	copies []time.Duration // when each came
+	probes        atomic.Int32
+	answersProbes atomic.Bool
+	mu            sync.Mutex
+	copies        []time.Duration // when each came
 }
 
 func newStalled(t *testing.T, answersProbes bool) *stalled {
 	s, began := new(stalled), time.Now()
+	s.answersProbes.Store(answersProbes)
 	proxy := func(w http.ResponseWriter, r *http.Request) {
 		defer succeed(w, r)
 		switch {
 		case strings.Contains(r.URL.String(), "first"):
 			return
 		case r.URL.Path == "/v1/progress":
-			if s.probes.Add(1); answersProbes {
+			if s.probes.Add(1); s.answersProbes.Load() {
 				return
 			}
 		default:
@@ -61,7 +63,7 @@ func newStalled(t *testing.T, answersProbes bool) *stalled {
 func TestOnlySilenceEarnsEarlierAndMoreCopies(t *testing.T) {
 	const ms = time.Millisecond
 	for answersProbes, want := range map[bool][]time.Duration{
-		true:  {0, 1000 * ms, 2000 * ms},
+		true:  {0, 3000 * ms, 4000 * ms}, // the second has never been heard, and is not probed
 		false: {0, 500 * ms, 1500 * ms, 2500 * ms, 3500 * ms},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -73,6 +75,17 @@ func TestOnlySilenceEarnsEarlierAndMoreCopies(t *testing.T) {
 	}
 }
 
+func TestAProxyThatFallsSilentAfterAProbeIsLeftWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastSign = 300 * time.Millisecond
+		s := newStalled(t, true)
+		time.AfterFunc(lastSign+time.Millisecond, func() { s.answersProbes.Store(false) })
+		if _, err := s.Put(t.Context(), "k", 1); err != nil || s.copies[1] != lastSign+time.Second {
+			t.Errorf("copies came at %v: %v", s.copies, err)
+		}
+	})
+}
+
 func TestOperationsThatWaitTogetherShareTheirProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStalled(t, true)
@@ -80,9 +93,11 @@ func TestOperationsThatWaitTogetherShareTheirProbes(t *testing.T) {
 		for range 100 {
 			all.Go(func() { _, _ = s.Put(t.Context(), "k", 1) })
 		}
-		if all.Wait(); s.probes.Load() != 1 {
-			t.Errorf("their proxy got %d probes", s.probes.Load())
+		time.Sleep(time.Second)
+		if s.probes.Load() != 1 {
+			t.Errorf("their proxy got %d probes in a second", s.probes.Load())
 		}
+		all.Wait()
 	})
 }
 

@@ -86,8 +86,11 @@ func (r *roster) judge(proxy int, asked time.Time, hedgeAfter time.Duration) (pr
 	if s.served.After(asked) {
 		asked = s.served
 	}
+	if s.heard.After(asked) { // it has passed the test, which is repeated
+		asked, probeAfter = s.heard, max(probeAfter, hedgeAfter-allowed)
+	}
 	switch {
-	case s.heard.After(asked), time.Since(asked) < probeAfter:
+	case time.Since(asked) < probeAfter:
 		return false, false
 	case !s.probed.After(asked):
 		s.probed = time.Now()

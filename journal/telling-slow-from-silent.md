@@ -47,5 +47,12 @@ Without that probe it is 14,000. The Go client now also ends a handshake whose r
 Giving each client its own time for avoiding a proxy, from 5 to 7.5 s, so that they would not return together. A watch behind nine silent proxies was then stale for 15 s, where its test allows 13.
 Clients return with their next request anyway, which spreads them. So only watches have jitter, since they all notice a death at the same moment.
 
+## No copy while the proxy shows life
+A busy cluster still earned a copy after 1 s. In simulated surges of five times the capacity, callers without copies had 87% of it served, against 77%, and 89% of new requests were prompt 3 s later, against 6%.
+That was with a gate that bounds time. With the old door, ending copies cured nothing.
+
+So the probe is now repeated, a second after its last answer, and no copy leaves while it is answered. We did not make that endless. A connection that a router has forgotten looks just the same, and would
+cost the attempt's whole 12 s. A copy leaves after 3 s, which is twice as long as an admitted request should wait. A proxy that could say whether it has a request would end the guess; it keeps no such list.
+
 ## `Direct` stays
 It adds no capacity, but the first release documents it, and a Go or TypeScript program that sets it would no longer compile.

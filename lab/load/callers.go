@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Callers is how those who make the load behave when it goes badly. It is a flag's value.
@@ -16,6 +17,9 @@ const (
 	// Loyal callers heed it, and send no copy while their proxy shows life, like Fletch's own clients.
 	Loyal
 )
+
+// Loyalty is the longest that a Loyal caller waits without a copy.
+const Loyalty = 3 * time.Second
 
 var callersNames = []string{"shoppers", "rude", "loyal"}
 

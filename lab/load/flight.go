@@ -299,7 +299,7 @@ func (f *flight) copyAt() time.Duration {
 	newest := f.open[len(f.open)-1]
 	since := newest.silentSince()
 	if f.rules.Callers == Loyal {
-		since = max(since, time.Duration(newest.to.heard.Load()))
+		since = min(max(since, time.Duration(newest.to.heard.Load())), since+Loyalty-f.rules.Silence)
 	}
 	return since + f.rules.Silence
 }

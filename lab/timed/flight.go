@@ -199,10 +199,11 @@ func (f *flight) happen() {
 
 // loyalUntil is when a loyal caller's proxy will have shown no life for long enough, while an attempt is open there.
 func (f *flight) loyalUntil() time.Duration {
-	if f.cluster.config.Callers != load.Loyal || !slices.ContainsFunc(f.open, func(a *attempt) bool { return a.to == f.target }) {
+	i := slices.IndexFunc(f.open, func(a *attempt) bool { return a.to == f.target })
+	if f.cluster.config.Callers != load.Loyal || i < 0 {
 		return 0
 	}
-	return f.routes.of(f.target).heard + silence
+	return min(f.routes.of(f.target).heard+silence, f.open[i].sent+load.Loyalty)
 }
 
 // loyal reports whether it must keep to its own proxy, because that decides where objects start.

@@ -13,6 +13,7 @@ from ._proxies import MAX_UNDER_WAY, NETWORK_ERRORS, Line, Losses, Proxy, choose
 from ._throttle import TURN_SPREAD, Throttle, names_of
 from ._tokens import Tokens
 
+LOYALTY = 3  # times hedge_after, this is longer than a busy cluster keeps an attempt that it has let in
 # An operation returns to a proxy that failed it after a pause, which doubles.
 FIRST_PAUSE, LONGEST_PAUSE = 0.05, 2.0
 MAX_ATTEMPT = 10.0  # the longest that one proxy is asked to try
@@ -235,7 +236,7 @@ class Operation:
         """Starts an attempt if one is due, and returns when to look again."""
         if self._hopeless:
             return self._deadline
-        due = max(self._next, self._turn, self._transfer.holds_until)
+        due = max(self._next, self._turn, self._loyal_until(), self._transfer.holds_until)
         if due > now:
             return due
         refusal = None if self._started else self._throttle.holds_back(self._names, now)
@@ -257,6 +258,14 @@ class Operation:
             request = replace(request, headers={**request.headers, "Fletch-Last-Resort": "1"})
         _start(self._attempt, proxy, request, self._under_way[proxy], self._transfer, len(self._under_way) == 1)
         return self._next
+
+    def _loyal_until(self) -> float:
+        """No copy should leave before this, because a proxy that has an attempt shows life.
+
+        The cluster is then busy, and a copy would add to that. It ends all the same, since one connection can die alone.
+        """
+        alive = [self._asked[p] for p in self._under_way.keys() - self._silent if p.heard_at > self._asked[p]]
+        return max(alive) + min(LOYALTY * self._hedge_after, self._patience) if alive and not self._request.serial else 0.0
 
     def _places_taken(self, now: float) -> int:
         """Leaves out an attempt whose proxy is silent, or has served nobody for all of the operation's patience. Three of those would use up a short timeout.

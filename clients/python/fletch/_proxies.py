@@ -59,8 +59,10 @@ class Proxy:
             if self._quickest is None:
                 return "wait" if now - asked < MAX_UNDER_WAY * hedge_after else "silent"
             probe_after, allowed = max(0.3 * hedge_after, 2 * self._quickest), max(0.2 * hedge_after, PROBE_ROUND_TRIPS * self._quickest)
-            since = max(asked, self.served_at)
-            if self.heard_at > since or now - since < probe_after:
+            since = max(asked, self.heard_at)
+            if self.heard_at > max(asked, self.served_at):  # it has passed the test, which is repeated
+                probe_after = max(probe_after, hedge_after - allowed)
+            if now - since < probe_after:
                 return "wait"
             if self._probed_at > since:
                 return "wait" if now - self._probed_at < allowed else "silent"

@@ -82,6 +82,15 @@ class Retries(Case):
         client.put("k", 2)
         self.assertEqual([len(proxy.requests) for proxy in proxies], [1, 1, 1, 2])
 
+    def test_a_proxy_that_shows_life_earns_no_copy_for_three_times_as_long(self):
+        first, second = self.proxy(stored, silence), self.proxy(stored)
+        client = self.client(first, second, hedge_after=0.5)
+        client.put("k", 1)
+        with mock.patch("fletch._proxies.PROBE_ROUND_TRIPS", 1e9):  # however slow this machine, no probe is overdue
+            began = time.monotonic()
+            client.put("k", 2)
+        self.assertGreaterEqual(second.requests[0][0] - began, 1.5)
+
     def test_silence_leads_to_the_next_proxy_and_for_a_deploy_only_later(self):
         first, second = self.proxy(silence), self.proxy(stored)
         self.assertEqual(self.client(first, second, hedge_after=0.05).put("k", 1), 7)

@@ -43,8 +43,9 @@ export function judge(proxy: Proxy, askedAt: number, hedgeAfterMs: number, now: 
   if (proxy.quickestMs === undefined) return now - askedAt < maxUnderWay * hedgeAfterMs ? "wait" : "silent";
   const probeAfterMs = Math.max(0.3 * hedgeAfterMs, 2 * proxy.quickestMs);
   const allowedMs = Math.max(0.2 * hedgeAfterMs, probeRoundTrips * proxy.quickestMs);
-  const since = Math.max(askedAt, proxy.servedAt);
-  if (proxy.heardAt > since || now - since < probeAfterMs) return "wait";
+  const since = Math.max(askedAt, proxy.heardAt);
+  const passed = proxy.heardAt > Math.max(askedAt, proxy.servedAt); // the test is then repeated
+  if (now - since < Math.max(probeAfterMs, passed ? hedgeAfterMs - allowedMs : 0)) return "wait";
   if (proxy.probedAt > since) return now - proxy.probedAt < allowedMs ? "wait" : "silent";
   proxy.probedAt = now;
   return "probe";

@@ -77,6 +77,18 @@ test("an admin's command goes on from a silent proxy, with the same ID", async (
   assert.ok(ids[0] && ids[0] === ids[1], `the attempts had the IDs ${JSON.stringify(ids)}`);
 });
 
+test("a proxy that shows life earns no copy for three times as long", async (t) => {
+  let copiedAt = 0;
+  const busy = await serve(t, (request, response) => request.url?.includes("stuck") || response.end('{"version":7}'));
+  const next = await serve(t, (_, response) => ((copiedAt = performance.now()), response.end('{"version":8}')));
+  const client = new Client({ urls: [...busy, ...next], token: "t" });
+  const began = performance.now();
+  const stuck = client.put("stuck", 1);
+  while (performance.now() - began < 1_000) await Promise.all([client.put("k", 1), sleep(20)]);
+  assert.equal(await stuck, 8);
+  assert.ok(copiedAt - began >= 3_000, `the copy came after ${copiedAt - began} ms`);
+});
+
 test("a client with short deadlines leaves a silent proxy", async (t) => {
   const urls = [...(await serve(t, () => {})), ...(await serve(t, (_, response) => response.end('{"version":7}')))];
   for (const limit of [() => ({ timeoutMs: 300 }), () => ({ signal: AbortSignal.timeout(300) })]) {
