@@ -1,11 +1,11 @@
 # Bug 1909: a watch's reads travel as high priority
 
-State: open
+State: fixed
 
 Found by: [reading the code](early-bugs.md)
 
 **Cause.** Their route names no priority, and the zero value is `high`.
 
-**What a fix needs.** With `Priority: object.Low` in `nextRoute` the test passes. That was not kept, since nobody has measured how often watches would then turn stale at a full holder.
+**Fix.** They travel as `low`, like other reads. At a full holder that puts them back by two steps of 60 ms, and they pass no window. The holder's own reads for its watchers do not queue at all.
 
-**Test.** `TestAWatchsReadsHaveNoHighPriority` is expected to fail.
+**Test.** `TestAWatchsReadsHaveNoHighPriority`.

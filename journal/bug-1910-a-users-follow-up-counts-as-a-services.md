@@ -1,11 +1,12 @@
 # Bug 1910: a user's follow-ups count as a service's
 
-State: open
+State: fixed
 
 Found by: [reading the code](valid-accounts.md)
 
 **Cause.** A follow-up does not record whose call made it. So the cap on one user's share of an object's demand does not apply to it.
 
-**What a fix needs.** A new field in each follow-up, which is a change of format. It has not been tried.
+**Fix.** From cluster version 4 a follow-up records that a user's call made it, and so do those that it makes. Its uses count as hers.
+A backup leaves that out, so a restored follow-up counts as a service's.
 
-**Test.** `TestAUsersFollowUpCountsAsAUsers` is expected to fail. It shows how the use is counted, and not that an event can be drawn away so.
+**Test.** `TestAUsersFollowUpCountsAsAUsers`. It shows how the use is counted, and not that an event can be drawn away so.

@@ -1,6 +1,6 @@
 # Bug 1911: short floods of one object keep its holder's other objects from migrating
 
-State: open
+State: fixed
 
 Found by: [reading the code](early-bugs.md)
 
@@ -8,6 +8,7 @@ Found by: [reading the code](early-bugs.md)
 
 **Cause.** A holder counts as backlogged for 10 s after a queue, and reviews no migration meanwhile.
 
-**What a fix needs.** Without that rule the test passes. But what reaches a full holder shows whose windows are widest, so its hot objects would go astray. To hold back only those has not been tried.
+**Fix.** Only the objects whose own requests came out of the backlog are held back, with those that would move with them.
+What reaches a full holder for those shows whose windows are widest, so without any rule they would go astray. An object that is hot during the flood waits in the same lane, and still stays.
 
-**Test.** `TestShortFloodsOfOneObjectKeepNoOtherFromMigrating` is expected to fail.
+**Test.** `TestShortFloodsOfOneObjectKeepNoOtherFromMigrating`.

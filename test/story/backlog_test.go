@@ -8,7 +8,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -164,9 +163,6 @@ func readFromAFullHolder(s *story.Stage, refusesNear bool) {
 }
 
 func TestShortFloodsOfOneObjectKeepNoOtherFromMigrating(t *testing.T) {
-	if knownbug.Fails(t, 1911, `is still in osaka`) {
-		return
-	}
 	s := toiling(t)
 	hot, other, holder, id := s.Create("osaka-2"), s.Create("osaka-2"), s.Machine("osaka-2"), uint64(0)
 	buyer := s.Machines()[len(s.Machines())-1]

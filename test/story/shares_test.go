@@ -8,7 +8,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -106,9 +105,6 @@ func TestReadsThatWaitForOneShelfKeepNoBuyerFromAnother(t *testing.T) {
 }
 
 func TestAWatchsReadsHaveNoHighPriority(t *testing.T) {
-	if knownbug.Fails(t, 1909, `were sent as high`) {
-		return
-	}
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
 		reads := story.Watch(s, func(m story.Sent[*wire.Read]) bool { return m.Message.Route.Priority == object.High })
@@ -121,9 +117,6 @@ func TestAWatchsReadsHaveNoHighPriority(t *testing.T) {
 }
 
 func TestAUsersFollowUpCountsAsAUsers(t *testing.T) {
-	if knownbug.Fails(t, 1910, `counts as a service's`) {
-		return
-	}
 	story.Run(t, func(s *story.Stage) {
 		cart, block := s.Create("frankfurt-2"), s.Create("osaka-2")
 		s.Deploy("osaka-1", "holds", expirySource+fmt.Sprintf("allow_call('hold', write = [%q])\n", cart))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -205,9 +204,6 @@ func TestASwampedShelfLeavesAVisitorsLateExpiryToItsHome(t *testing.T) {
 
 // The home's attempts are lost, as if the cart went from one sale to another and never came there.
 func TestATimerThatOnlyASwampedShelfCanStartIsPrompt(t *testing.T) {
-	if knownbug.Fails(t, 1907, `it runs \S+ late`) {
-		return
-	}
 	runSwamped(t, func(s *swamped) {
 		s.hold()
 		due := s.Now() + time.Second

@@ -52,7 +52,7 @@ func request(e *entry, wall object.Millis) *object.Operation {
 	if !slices.Contains(op.Keys, e.carrier) {
 		op.Keys = append(slices.Clip(op.Keys), e.carrier)
 	}
-	op.Step = &object.Step{Action: object.RunFollowUp, FollowUp: e.ID, Carrier: uint8(slices.Index(op.Keys, e.carrier)), Prompt: e.Prompt}
+	op.Step = &object.Step{Action: object.RunFollowUp, FollowUp: e.ID, Carrier: uint8(slices.Index(op.Keys, e.carrier)), Prompt: e.Prompt, ByUser: e.ByUser}
 	if !e.Prompt {
 		op.Priority = object.Low // so that a wave which falls due together yields to shoppers
 	}

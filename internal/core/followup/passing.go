@@ -40,10 +40,10 @@ func (s *Schedule) longestVisit() time.Duration {
 }
 
 // homesTurn is how long a visitor's due call is left to its home. Behind a sale's backlog thousands are late,
-// and their homes' attempts are all under way.
+// and their homes' attempts are all under way. The home's turn then allows for a visit that was on, and for the call's own.
 func (s *Schedule) homesTurn() object.Millis {
 	if s.executor.Swamped() {
-		return object.Millis(callTimeout.Milliseconds())
+		return object.Millis(2 * swampedVisitTime.Milliseconds())
 	}
 	return lookAgain
 }

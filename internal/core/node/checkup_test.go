@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -60,7 +61,7 @@ func TestAProxyIsBackloggedByAnUnbrokenQueueAndForAWhileAfterIt(t *testing.T) {
 	}{
 		{time.Second, false, false}, {brief, true, false},
 		{time.Millisecond, false, false}, {brief, true, false}, {time.Millisecond, true, true},
-		{backloggedFor - time.Second, false, true}, {time.Second, false, false},
+		{env.BackloggedFor - time.Second, false, true}, {time.Second, false, false},
 	} {
 		c.queueFor(step.length, step.waits)
 		if f.Backlogged != step.want {

@@ -489,217 +489,6 @@ func (z Fingerprint) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *FollowUp) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendBytes(o, (z.ID)[:])
-	if z.Call == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Call.Module)
-		o = msgp.AppendString(o, z.Call.Function)
-		o = msgp.AppendBytes(o, z.Call.Args)
-	}
-	if z.Message == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Message.Endpoint)
-		o = msgp.AppendBytes(o, z.Message.Value)
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0002 := range z.Keys {
-		o = msgp.AppendString(o, string(z.Keys[za0002]))
-	}
-	o = msgp.AppendUint8(o, z.Writes)
-	o = msgp.AppendUint32(o, uint32(z.Caller))
-	o = msgp.AppendUint16(o, z.Allowance)
-	o = msgp.AppendBool(o, z.Prompt)
-	o = msgp.AppendUint64(o, z.Module)
-	o = msgp.AppendString(o, z.Region)
-	o, err = z.Progress.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Progress")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *FollowUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Call = nil
-	} else {
-		if z.Call == nil {
-			z.Call = new(Call)
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call")
-			return
-		}
-		if zb0002 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-			return
-		}
-		z.Call.Module, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "Module")
-			return
-		}
-		z.Call.Function, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "Function")
-			return
-		}
-		z.Call.Args, bts, err = msgp.ReadBytesBytes(bts, z.Call.Args)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "Args")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Message = nil
-	} else {
-		if z.Message == nil {
-			z.Message = new(Message)
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Message")
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		z.Message.Endpoint, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Message", "Endpoint")
-			return
-		}
-		z.Message.Value, bts, err = msgp.ReadBytesBytes(bts, z.Message.Value)
-		if err != nil {
-			err = msgp.WrapError(err, "Message", "Value")
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if cap(z.Keys) >= int(zb0004) {
-		z.Keys = (z.Keys)[:zb0004]
-	} else {
-		z.Keys = make([]Key, zb0004)
-	}
-	for za0002 := range z.Keys {
-		{
-			var zb0005 string
-			zb0005, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0002)
-				return
-			}
-			z.Keys[za0002] = Key(zb0005)
-		}
-	}
-	z.Writes, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Writes")
-		return
-	}
-	{
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Caller")
-			return
-		}
-		z.Caller = Caller(zb0006)
-	}
-	z.Allowance, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Allowance")
-		return
-	}
-	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prompt")
-		return
-	}
-	z.Module, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Module")
-		return
-	}
-	z.Region, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Region")
-		return
-	}
-	bts, err = z.Progress.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Progress")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *FollowUp) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
-	if z.Call == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.Call.Module) + msgp.StringPrefixSize + len(z.Call.Function) + msgp.BytesPrefixSize + len(z.Call.Args)
-	}
-	if z.Message == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.Message.Endpoint) + msgp.BytesPrefixSize + len(z.Message.Value)
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Keys {
-		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
-	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint16Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Region) + z.Progress.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -1905,6 +1694,217 @@ func (z *firstDates) Msgsize() (s int) {
 	for za0001 := range z.Later {
 		s += z.Later[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstFollowUp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	if z.Call == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Call.Module)
+		o = msgp.AppendString(o, z.Call.Function)
+		o = msgp.AppendBytes(o, z.Call.Args)
+	}
+	if z.Message == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Message.Endpoint)
+		o = msgp.AppendBytes(o, z.Message.Value)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o = msgp.AppendString(o, string(z.Keys[za0002]))
+	}
+	o = msgp.AppendUint8(o, z.Writes)
+	o = msgp.AppendUint32(o, uint32(z.Caller))
+	o = msgp.AppendUint16(o, z.Allowance)
+	o = msgp.AppendBool(o, z.Prompt)
+	o = msgp.AppendUint64(o, z.Module)
+	o = msgp.AppendString(o, z.Region)
+	o, err = z.Progress.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstFollowUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Call = nil
+	} else {
+		if z.Call == nil {
+			z.Call = new(Call)
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0002 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+			return
+		}
+		z.Call.Module, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Module")
+			return
+		}
+		z.Call.Function, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Function")
+			return
+		}
+		z.Call.Args, bts, err = msgp.ReadBytesBytes(bts, z.Call.Args)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Args")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Message = nil
+	} else {
+		if z.Message == nil {
+			z.Message = new(Message)
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Message")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Message.Endpoint, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Message", "Endpoint")
+			return
+		}
+		z.Message.Value, bts, err = msgp.ReadBytesBytes(bts, z.Message.Value)
+		if err != nil {
+			err = msgp.WrapError(err, "Message", "Value")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0004) {
+		z.Keys = (z.Keys)[:zb0004]
+	} else {
+		z.Keys = make([]Key, zb0004)
+	}
+	for za0002 := range z.Keys {
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0002)
+				return
+			}
+			z.Keys[za0002] = Key(zb0005)
+		}
+	}
+	z.Writes, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Writes")
+		return
+	}
+	{
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Caller")
+			return
+		}
+		z.Caller = Caller(zb0006)
+	}
+	z.Allowance, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Allowance")
+		return
+	}
+	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prompt")
+		return
+	}
+	z.Module, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Module")
+		return
+	}
+	z.Region, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Region")
+		return
+	}
+	bts, err = z.Progress.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstFollowUp) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	if z.Call == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Call.Module) + msgp.StringPrefixSize + len(z.Call.Function) + msgp.BytesPrefixSize + len(z.Call.Args)
+	}
+	if z.Message == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Message.Endpoint) + msgp.BytesPrefixSize + len(z.Message.Value)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
+	}
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint16Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Region) + z.Progress.Msgsize()
 	return
 }
 
@@ -3163,6 +3163,299 @@ func (z *since3Step) Msgsize() (s int) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *since4FollowUp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	if z.Call == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Call.Module)
+		o = msgp.AppendString(o, z.Call.Function)
+		o = msgp.AppendBytes(o, z.Call.Args)
+	}
+	if z.Message == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Message.Endpoint)
+		o = msgp.AppendBytes(o, z.Message.Value)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o = msgp.AppendString(o, string(z.Keys[za0002]))
+	}
+	o = msgp.AppendUint8(o, z.Writes)
+	o = msgp.AppendUint32(o, uint32(z.Caller))
+	o = msgp.AppendUint16(o, z.Allowance)
+	o = msgp.AppendBool(o, z.Prompt)
+	o = msgp.AppendUint64(o, z.Module)
+	o = msgp.AppendString(o, z.Region)
+	o, err = z.Progress.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	o = msgp.AppendBool(o, z.ByUser)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since4FollowUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Call = nil
+	} else {
+		if z.Call == nil {
+			z.Call = new(Call)
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0002 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+			return
+		}
+		z.Call.Module, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Module")
+			return
+		}
+		z.Call.Function, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Function")
+			return
+		}
+		z.Call.Args, bts, err = msgp.ReadBytesBytes(bts, z.Call.Args)
+		if err != nil {
+			err = msgp.WrapError(err, "Call", "Args")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Message = nil
+	} else {
+		if z.Message == nil {
+			z.Message = new(Message)
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Message")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Message.Endpoint, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Message", "Endpoint")
+			return
+		}
+		z.Message.Value, bts, err = msgp.ReadBytesBytes(bts, z.Message.Value)
+		if err != nil {
+			err = msgp.WrapError(err, "Message", "Value")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0004) {
+		z.Keys = (z.Keys)[:zb0004]
+	} else {
+		z.Keys = make([]Key, zb0004)
+	}
+	for za0002 := range z.Keys {
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0002)
+				return
+			}
+			z.Keys[za0002] = Key(zb0005)
+		}
+	}
+	z.Writes, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Writes")
+		return
+	}
+	{
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Caller")
+			return
+		}
+		z.Caller = Caller(zb0006)
+	}
+	z.Allowance, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Allowance")
+		return
+	}
+	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prompt")
+		return
+	}
+	z.Module, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Module")
+		return
+	}
+	z.Region, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Region")
+		return
+	}
+	bts, err = z.Progress.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	z.ByUser, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ByUser")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since4FollowUp) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	if z.Call == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Call.Module) + msgp.StringPrefixSize + len(z.Call.Function) + msgp.BytesPrefixSize + len(z.Call.Args)
+	}
+	if z.Message == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Message.Endpoint) + msgp.BytesPrefixSize + len(z.Message.Value)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += msgp.StringPrefixSize + len(string(z.Keys[za0002]))
+	}
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint16Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Region) + z.Progress.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since4Step) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendBytes(o, (z.FollowUp)[:])
+	o = msgp.AppendUint8(o, z.Carrier)
+	o = msgp.AppendBool(o, z.Prompt)
+	o = msgp.AppendBool(o, z.IfPending)
+	o = msgp.AppendBool(o, z.IfFailed)
+	o = msgp.AppendBool(o, z.ByUser)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since4Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Action")
+			return
+		}
+		z.Action = Action(zb0002)
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.FollowUp)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "FollowUp")
+		return
+	}
+	z.Carrier, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Carrier")
+		return
+	}
+	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prompt")
+		return
+	}
+	z.IfPending, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IfPending")
+		return
+	}
+	z.IfFailed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IfFailed")
+		return
+	}
+	z.ByUser, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ByUser")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since4Step) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
 // The shapes of Dates.
 type (
 	firstDates  Dates
@@ -3189,6 +3482,33 @@ func (z *Dates) UnmarshalMsg(b []byte) ([]byte, error) {
 
 // Msgsize returns an upper bound on the encoded size.
 func (z *Dates) Msgsize() int { return (*since2Dates)(z).Msgsize() }
+
+// The shapes of FollowUp.
+type (
+	firstFollowUp  FollowUp
+	since4FollowUp FollowUp
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *FollowUp) MarshalMsg(b []byte) ([]byte, error) {
+	if z.ByUser == (FollowUp{}).ByUser {
+		return (*firstFollowUp)(z).MarshalMsg(b)
+	}
+	return (*since4FollowUp)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *FollowUp) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 11 {
+		z.ByUser = (FollowUp{}).ByUser
+		return (*firstFollowUp)(z).UnmarshalMsg(b)
+	}
+	return (*since4FollowUp)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *FollowUp) Msgsize() int { return (*since4FollowUp)(z).Msgsize() }
 
 // The shapes of Operation.
 type (
@@ -3250,14 +3570,18 @@ func (z *Outcome) Msgsize() int { return (*since2Outcome)(z).Msgsize() }
 type (
 	firstStep  Step
 	since3Step Step
+	since4Step Step
 )
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *Step) MarshalMsg(b []byte) ([]byte, error) {
-	if z.IfPending == (Step{}).IfPending && z.IfFailed == (Step{}).IfFailed {
+	if z.IfPending == (Step{}).IfPending && z.IfFailed == (Step{}).IfFailed && z.ByUser == (Step{}).ByUser {
 		return (*firstStep)(z).MarshalMsg(b)
 	}
-	return (*since3Step)(z).MarshalMsg(b)
+	if z.ByUser == (Step{}).ByUser {
+		return (*since3Step)(z).MarshalMsg(b)
+	}
+	return (*since4Step)(z).MarshalMsg(b)
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler, for any shape.
@@ -3266,10 +3590,15 @@ func (z *Step) UnmarshalMsg(b []byte) ([]byte, error) {
 	if err == nil && fields == 4 {
 		z.IfPending = (Step{}).IfPending
 		z.IfFailed = (Step{}).IfFailed
+		z.ByUser = (Step{}).ByUser
 		return (*firstStep)(z).UnmarshalMsg(b)
 	}
-	return (*since3Step)(z).UnmarshalMsg(b)
+	if err == nil && fields == 6 {
+		z.ByUser = (Step{}).ByUser
+		return (*since3Step)(z).UnmarshalMsg(b)
+	}
+	return (*since4Step)(z).UnmarshalMsg(b)
 }
 
 // Msgsize returns an upper bound on the encoded size.
-func (z *Step) Msgsize() int { return (*since3Step)(z).Msgsize() }
+func (z *Step) Msgsize() int { return (*since4Step)(z).Msgsize() }

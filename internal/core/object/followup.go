@@ -3,6 +3,8 @@ package object
 import (
 	"slices"
 	"strings"
+
+	"github.com/halden-market/fletch/internal/core/format"
 )
 
 //msgp:tuple FollowUp Message Progress Step Context
@@ -44,7 +46,12 @@ type FollowUp struct {
 	// Region is where the client's operation came from.
 	Region   string
 	Progress Progress
+	// ByUser is set if Caller is a user.
+	ByUser bool `since:"4"`
 }
+
+// ByUserSince is the cluster version from which a follow-up tells whether a user's call made it.
+const ByUserSince format.Version = 4
 
 // Message is a value for a registered endpoint.
 type Message struct {
@@ -136,6 +143,8 @@ type Step struct {
 	// IfPending and IfFailed are conditions on the follow-up's state.
 	IfPending bool `since:"3"`
 	IfFailed  bool `since:"3"`
+	// ByUser is that of the follow-up that it runs.
+	ByUser bool `since:"4"`
 }
 
 // Action is what a Step does.

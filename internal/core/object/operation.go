@@ -64,7 +64,7 @@ type Caller uint32
 
 // UserCaller is the operation's caller if that is a user, and 0 for a service token, which may stand for any number of them.
 func (op *Operation) UserCaller() Caller {
-	if op.User == nil {
+	if op.User == nil && (op.Step == nil || !op.Step.ByUser) {
 		return 0
 	}
 	return op.Caller

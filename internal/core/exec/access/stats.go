@@ -80,6 +80,8 @@ type Use struct {
 	Since time.Duration
 	// HeldAt is when its ties last kept it from migrating, or 0.
 	HeldAt time.Duration
+	// QueuedAt is when a request for it last came out of a backlog, or 0.
+	QueuedAt time.Duration
 
 	// Origin and Region are where the last operation came from. The streaks count the
 	// operations in a row that came from there.
@@ -297,6 +299,15 @@ func (s *Stats) Region() atlas.RegionID { return s.region }
 
 // Of returns an object's record, or nil if it has none.
 func (s *Stats) Of(key object.Key) *Use { return s.uses[key] }
+
+// Queued sets the QueuedAt of some objects.
+func (s *Stats) Queued(now time.Duration, keys ...object.Key) {
+	for _, key := range keys {
+		if u := s.uses[key]; u != nil {
+			u.QueuedAt = now
+		}
+	}
+}
 
 // BusyObjects lists the objects that were busy at or since the last review.
 func (s *Stats) BusyObjects() []*Use { return s.busy }
