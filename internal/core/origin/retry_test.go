@@ -178,3 +178,13 @@ func TestARefusedRequestReturnsAheadOfNewcomers(t *testing.T) {
 		t.Errorf("the first place went to %v", served)
 	}
 }
+
+func TestARequestWithoutAWindowStaysLowAtANewLeader(t *testing.T) {
+	b := newBurst(0)
+	var sent []object.Priority
+	r := b.start(anyKey, time.Minute, func(r *request) { sent = append(sent, r.route("k").Priority) }, nil)
+	r.leaderChanged, r.resendAt = true, 0
+	if b.resend(); len(sent) != 2 || sent[1] != object.Low {
+		t.Errorf("it was sent as %v", sent)
+	}
+}
