@@ -49,6 +49,37 @@ Those beds spend most of their time on refusals. On 15 proxies that are 8 times 
 
 Most of an admitted checkout's wait was in the line, in the surge's first two seconds. The throughput has not changed.
 
+## On real processes
+`fletch-lab overload`, with six proxies, TLS and JWTs, on 32 cores. Three runs each, in turn with 86c36ac3, and all histories were right. Both still had the door.
+The search for the capacity then allowed checkouts 512 ms, and found none for the first two rows. So those are shares of a rate that we chose.
+
+| | | Served | Admitted checkouts, p99 | Normal after | Never answered, thousands |
+|---|---|---|---|---|---|
+| Baskets, twice 4,000 a second, three cores | 86c36ac3 | 28, 47, 49% | 5.3, 5.9, 6.2 s | over 20 s | 36, 18, 17 |
+| | these windows | 61, 78, 102% | 2.4, 1.9, 1.6 s | 17, 9, 7 s | 0.1, 0.2, 0.1 |
+| One block, twice 11,000, six cores | 86c36ac3 | 61, 102, 93% | 2.7, 1.7, 2.2 s | over 20 s | 78, 17, 27 |
+| | these windows | 98, 108, 107% | 1.4, 1.2, 1.1 s | over 20 s | 34, 18, 13 |
+| A cut at 90% of 17,685, three cores | 86c36ac3 | 43, 64, 55% | 2.0, 1.2, 1.6 s | over 20 s | 68, 92, 96 |
+| | these windows | 51, 53, 54% | 1.6, 1.7, 1.4 s | over 20 s | 173, 150, 117 |
+| A slow region, the same | 86c36ac3 | 47, 73, 77% | 2.9, 2.6, 3.2 s | over 20 s | 72, 87, 64 |
+| | these windows | 69, 72, 77% | 2.6, 2.0, 1.8 s | over 20 s | 167, 132, 28 |
+
+The machine's host took much time in the first pair. The generators were late in all but the baskets. Behind the door, faults at 90% ended worse than before.
+
+## The doubtful loops
+Each was turned off alone in the timed simulator, on 15 proxies with one hot block, and with the gate.
+
+| Off | Bed | With it | Without |
+|---|---|---|---|
+| Fitness's "starved" | the holder is stopped for 80 ms of every 100 | checkouts' p99 is 450 to 480 ms | 780 to 2,430 |
+| The shorter election timeout | the holder is paused | admitted checkouts' p99 is 450 to 460 ms | 1,070 to 1,110 |
+| Diverting for a backlog | 6,000 a second, cores 8 times slower | 3,327 and 3,362 are served | 3,312 and 3,371 |
+| Dedication | the same | | 3,344 and 3,376 |
+| Both of those | the same | | 3,233 and 3,289 |
+
+The first two earn their place. Either of the others does the work of both here, so one can probably go. That needs `record-sale` on real machines first, since it is what dedication is for.
+The invitation of direct clients was not tried.
+
 ## What failed
 - **The same signal for all priorities.** A full proxy delays every hop alike, so checkouts' windows closed with the others. With the short line, over 1% of them were refused where browsing filled the proxies, and their p99 rose from 1.3 to 1.9 s. With the slack it is 1.5 s.
 - **Ignoring every answer from another shelf in a hot window.** Baskets are often answered elsewhere, and their long waits then closed nothing. Only rejections are ignored.

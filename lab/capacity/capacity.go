@@ -30,9 +30,9 @@ const (
 
 // What a step must do to hold.
 const (
-	leastServed  = 0.97 // of the operations offered
-	mostFailed   = 0.1  // of the attempts
-	longestP99Ms = 512  // of checkouts; a bound of load.Histogram
+	leastServed = 0.97 // of the operations offered
+	mostFailed  = 0.1  // of the attempts
+	usualP99Ms  = 512  // of checkouts; a bound of load.Histogram
 )
 
 // Stretch is some seconds at one rate.
@@ -119,6 +119,8 @@ func (s *Step) String() string {
 type Search struct {
 	Stairs *workload.Workload
 	Cores  int // of all proxies together
+	// LongestP99Ms, unless it is 0, replaces the usual limit for checkouts.
+	LongestP99Ms report.Figure
 
 	mu    sync.Mutex
 	steps []Step
@@ -156,7 +158,7 @@ func (s *Search) judge(r *runner.Reading) *Step {
 		CheckoutP99Ms: report.Figure(r.Checkouts.P99Ms()), CheckoutsPerS: report.Figure(r.Checkouts.Count()) / stepSeconds,
 		CoresUsed: cores, Refusals: refusals,
 	}
-	step.Held = served >= leastServed*float64(r.Offered) && step.Failed <= mostFailed && step.CheckoutP99Ms <= longestP99Ms
+	step.Held = served >= leastServed*float64(r.Offered) && step.Failed <= mostFailed && step.CheckoutP99Ms <= cmp.Or(s.LongestP99Ms, usualP99Ms)
 	return step
 }
 

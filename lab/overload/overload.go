@@ -28,6 +28,9 @@ const (
 	mostSlow = 0.01
 )
 
+// LongestP99Ms is what checkouts may take at the capacity. One block or baskets pass the usual limit long before any proxy is full.
+const LongestP99Ms = 1024
+
 var faults = map[string]workload.Fault{
 	"kill":    {Do: workload.Kill, Target: "holder-of-event:0"},
 	"cut":     {Do: workload.Isolate, Target: "region-of-event:0"},

@@ -26,11 +26,12 @@ import (
 // capacityFlags describe a search for the rate that saturates some cores.
 type capacityFlags struct {
 	runFlags
-	cores   int
-	start   float64
-	noCheck bool
-	system  string
-	peer    baselines.Config // unless the system is Fletch
+	cores        int
+	start        float64
+	longestP99Ms report.Figure
+	noCheck      bool
+	system       string
+	peer         baselines.Config // unless the system is Fletch
 }
 
 func init() {
@@ -169,7 +170,7 @@ func (f *capacityFlags) search(command *cobra.Command, w *workload.Workload) (*c
 	if f.start < 0 {
 		return nil, errors.New("--start must be above 0")
 	}
-	search := &capacity.Search{Stairs: capacity.Stairs(w, f.regions*f.proxies, cmp.Or(f.start, 1500*float64(f.cores))), Cores: f.cores}
+	search := &capacity.Search{Stairs: capacity.Stairs(w, f.regions*f.proxies, cmp.Or(f.start, 1500*float64(f.cores))), Cores: f.cores, LongestP99Ms: f.longestP99Ms}
 	ctx, stop := context.WithCancelCause(command.Context())
 	defer stop(nil)
 	command.PrintErrln(capacity.Heading)

@@ -17,7 +17,7 @@ type overloadFlags struct {
 }
 
 func init() {
-	f := overloadFlags{capacityFlags: capacityFlags{system: baselines.Fletch}}
+	f := overloadFlags{capacityFlags: capacityFlags{system: baselines.Fletch, longestP99Ms: overload.LongestP99Ms}}
 	command := &cobra.Command{
 		Use:   "overload [TROUBLE...]",
 		Short: "Play surges and faults on full proxies, and print what they served and how soon they recovered",
