@@ -49,7 +49,7 @@ test_folders = printf '%s\0' $(foreach module,$(MODULES),$(if $(call in_module,$
 
 .PHONY: test test-build short-real short-simulated long-tests test-all test-simulated test-rest test-e2e
 
-# make test must end within ten minutes on two cores, and over half of that is compiling. journal/the-gate.md has the figures.
+# make test must end within ten minutes on two cores, and over half of that is compiling. journal/ci.md has the figures.
 # It builds without C, as a release does, and without a debugger's tables. Compiler and simulations yield to the tests that have real clocks.
 SHORT_BUILD = CGO_ENABLED=0 GOFLAGS="$(GOFLAGS) -gcflags=all=-dwarf=false '-toolexec=nice env GOGC=400'"
 test: test-build
@@ -114,7 +114,7 @@ race-stories:
 tagged = $(foreach folder,$(3),.ci/each $(2) --only-tagged go test -C $(folder) -tags $(1) || status=1; ) exit $${status:-0}
 .PHONY: slow slow-rest quiet quiet-e2e quiet-rest root root-operators root-network
 
-# These take long, or much memory. CI gives slow-rest only spare time, so no clock may judge those outside test/e2e.
+# These take long, or much memory.
 slow: slow-rest
 	@$(call tagged,slow,$(TEST_PARALLEL),test/e2e)
 slow-rest:

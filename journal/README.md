@@ -222,7 +222,7 @@ These were written after the fact.
 | [series](series.md) | many runs on rented machines, each checked while the next one plays |
 | [drawn-workloads](drawn-workloads.md) | random workloads, and a rule for having recovered |
 | [releases](releases.md) | how packages are built, and which runs the README quotes |
-| [the-gate](the-gate.md) | where CI's time goes, and how it fits into 25 minutes |
+| [ci](ci.md) | where CI's time goes, and how it fits into 15 minutes |
 | [the-first-audit](the-first-audit.md) | the first check of the promises from outside, and what it tried |
 | [a-manual-that-can-be-read](a-manual-that-can-be-read.md) | a new reader's stumbles, where the manual's words went, and what makes the first audit's checks now |
 | [a-second-reading-of-the-promises](a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
