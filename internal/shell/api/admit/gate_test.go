@@ -255,6 +255,34 @@ func TestCallersAndPartiesGetEqualShares(t *testing.T) {
 	}
 }
 
+func TestAServicesCrowdLeavesNoOtherUnread(t *testing.T) {
+	m := newModel(t)
+	greedy, modest := &stream{claim: Claim{Party: Services, Caller: 1}, work: usualWork}, &stream{claim: Claim{Party: Services, Caller: 2}, work: usualWork}
+	for range 100 {
+		m.arrive(modest)
+		for range 500 {
+			m.arrive(greedy)
+		}
+		m.play(1)
+	}
+	if m.play(GatePatience); modest.started() < len(modest.guests) {
+		t.Errorf("%d of a modest service's %d requests start", modest.started(), len(modest.guests))
+	}
+}
+
+func TestACallersRequestPassesAnothersBacklog(t *testing.T) {
+	m := newModel(t)
+	greedy := crowd(Claim{Party: Services, Caller: 1}, 1.5)
+	modest := crowd(Claim{Party: Services, Caller: 2}, 0.02)
+	for range 100 {
+		m.play(1, greedy, modest)
+	}
+	// It may be read just after one slice has ended, and then starts in the next.
+	if late := modest.count(func(g *guest) bool { return g.told-g.came > m.longestCycle+Slice }); late > 0 || modest.started() == 0 {
+		t.Errorf("%d of %d waited for more than a cycle", late, len(modest.guests))
+	}
+}
+
 func TestACallerWithLargeBodiesGetsFewerTurns(t *testing.T) {
 	m := newModel(t)
 	large := crowd(Claim{Priority: object.Normal, Party: Services, Caller: 1, Bytes: 8 << 10}, 1)

@@ -80,6 +80,7 @@ type Gatekeeper struct {
 	polling      bool
 	pressed      bool // somebody waits for the poll under way
 	crowdedUntil time.Duration
+	filled       bool // by a test, so that no poll ends
 
 	clerks      []clerk
 	clerksUntil time.Duration // 0 while they have no processors
@@ -286,6 +287,9 @@ func (k *Gatekeeper) rang() {
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.filled {
+		return
+	}
 	if k.pressed {
 		k.timer.Stop()
 	}
