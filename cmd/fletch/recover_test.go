@@ -59,17 +59,17 @@ func TestARecoveryBehindAnUnapprovedPlanSaysSoAndFails(t *testing.T) {
 	expectRun(t, "", strings.Fields("recover 8 --approve 9"), 1, "not the current plan")
 }
 
-// Bug 2002.
+// Bugs 2002 and 2301.
 func TestARecoveryOutlastsANeighboursWait(t *testing.T) {
 	c := onlyReads(t, map[string]any{
 		"/v1/status": client.Status{
-			Complete: true, ClusterVersion: 3, Recovering: []uint32{7}, Shelves: []client.ShelfStatus{{ID: 6, Stranded: true}, {ID: 5, Stranded: true}},
-			Outages: []client.Outage{{Cause: "no_partner", Groups: []uint32{6}}, {Cause: "no_quorum", Groups: []uint32{5}}},
+			Complete: true, ClusterVersion: 3, Recovering: []uint32{7}, Shelves: []client.ShelfStatus{{ID: 6, Stranded: true}, {ID: 5, Stranded: true}, {ID: 4, Stranded: true}},
+			Outages: []client.Outage{{Cause: "no_partner", Groups: []uint32{6}}, {Cause: "no_quorum", Groups: []uint32{5}}, {Cause: "old_disks", Groups: []uint32{4}}},
 		},
 		"/v1/shelves/7/recovery": &endsAtThirdLook{},
 	})
 	expectRun(t, "", strings.Fields("recover 7"), 0, "What could not be proved")
-	for id, advisesRecovery := range map[uint32]bool{6: false, 5: true} {
+	for id, advisesRecovery := range map[uint32]bool{6: false, 5: true, 4: false} {
 		err := obstacleToRecovery(t.Context(), c, &client.Recovery{AwaitedShelves: []uint32{id}})
 		if err == nil || strings.Contains(fmt.Sprintf("%+v", err), "fletch recover") != advisesRecovery {
 			t.Errorf("of shelf %d, it says %+v", id, err)

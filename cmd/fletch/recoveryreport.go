@@ -149,8 +149,13 @@ func obstacleToRecovery(ctx context.Context, c *client.Client, r *client.Recover
 			continue
 		}
 		hint := fmt.Sprintf("bring that shelf's voters back, or run `fletch recover %d`", shelf.ID)
-		if slices.ContainsFunc(status.Outages, func(o client.Outage) bool { return o.Cause == "no_partner" && slices.Contains(o.Groups, shelf.ID) }) {
-			hint = "that shelf only waits for another: mend the one that `fletch status` names, and run this again"
+		for _, o := range status.Outages {
+			switch stops := slices.Contains(o.Groups, shelf.ID); {
+			case stops && o.Cause == "no_partner":
+				hint = "that shelf only waits for another: mend the one that `fletch status` names, and run this again"
+			case stops && o.Cause == "old_disks":
+				hint = "`fletch status` says what cures that shelf, which may need only its disks confirmed; then run this again"
+			}
 		}
 		return hinted(fmt.Errorf("the recovery has begun, but cannot end while shelf %d is stranded too", shelf.ID), hint)
 	}
