@@ -50,5 +50,6 @@ The second row shows the four rules by themselves, and the last one rule 3 alone
 ## What is left
 These were reasoned, except the first.
 - At version 3, snapshots that no proxy notices can still leave two copies: the table's last row. Those are snapshots of an earlier release's folders, or ones that need no new mount.
+  The guarantees state that bound, and `TestASecondCopyTakesDisksWithNeitherMarksNorANote` pins it.
 - A confirmed disk asks nobody. So if a newer disk returns after another shelf has gone on, and an operator confirms it against the status's advice, the object has two copies.
 - A shelf that retires with nothing to give hands no marks on. Then only the proxies' tables have them.
