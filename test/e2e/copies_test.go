@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/dev"
+	"github.com/halden-market/fletch/internal/shell/provenance"
 )
 
 // startAllOn kills all proxies, does something to each one's folder, and starts them again.
@@ -87,4 +89,19 @@ func logged(p *dev.Process, text string) error {
 		err = fmt.Errorf("%s has not logged that %s", p.Name, text)
 	}
 	return err
+}
+
+// Bug 2302. A restore would otherwise skip the note as unchanged.
+func TestARunningProxyKeepsItsNoteApartFromItsCopy(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Regions: 3, Proxies: 1})
+	dates := map[int64]bool{}
+	eventually(t, func() error {
+		note, err := os.Stat(filepath.Join(c.Process("osaka-1").Data, provenance.NoteFile))
+		check(t, err)
+		if dates[note.ModTime().Unix()] = true; len(dates) < 3 {
+			return fmt.Errorf("the note has had only the dates %v", dates)
+		}
+		return nil
+	})
 }
