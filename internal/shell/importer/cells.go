@@ -79,6 +79,9 @@ func (c *Cells) number(cell string) (string, error) {
 		if parts == nil || parts[2]+parts[3] == "" || c.Decimal != "" && c.Decimal != decimal {
 			return ""
 		}
+		if parts[4] != "" && notDigits.MatchString(parts[2]) { // the mark in 1.234E+3 groups no thousands
+			return ""
+		}
 		text := strings.TrimLeft(notDigits.ReplaceAllString(parts[2], ""), "0")
 		if text == "" {
 			text = "0"

@@ -255,3 +255,25 @@ func TestUTF8IsNotReadAsAnotherEncoding(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestNoSpellingChangesARowWithoutAWord(t *testing.T) {
+	number := func(column string) map[string]string { return map[string]string{column: "number"} }
+	for _, c := range []struct {
+		cells      Cells
+		text, want string
+	}{
+		{Cells{Types: number("ID")}, "id\n7.0", "k/7 "},
+		{Cells{Types: number("ID")}, "id\n9007199254740992.0", "may have lost digits"},
+		{Cells{Types: map[string]string{"n": "number", "N": "text"}}, "id,n\n1,007", "two types"},
+		{Cells{Types: number("n"), Decimal: ","}, "id;n\n1;1.234E+3", "is not a number"},
+		{Cells{Types: number("n")}, "id;n\n1;1.234E+3", `"n":1.234E+3`},
+		{Cells{}, "id,n\r1,\"a\r\nb\"\r2,c", `"n":"a\nb"`},
+		{Cells{}, "\"a\rtitle\"\r\nid,n\r\n1", "line 4: the row ends"},
+		{Cells{}, "id,n\n1,a\r2,\r", "line 2: a cell has a carriage return"},
+		{Cells{}, "id,n\r0,a" + strings.Repeat("\r\n", 3*headBytes) + "1", fmt.Sprintf("line %d:", 3*headBytes+2)},
+	} {
+		if got := describeFile(t, Source{Path: "a.csv", Key: "k/{id}", Cells: c.cells}, c.text); !strings.Contains(got, c.want) {
+			t.Errorf("%.40q with %v gives %s", c.text, c.cells, got)
+		}
+	}
+}

@@ -147,7 +147,20 @@ func withNewlines(text *bufio.Reader) io.Reader {
 type returnsToNewlines struct{ transform.NopResetter }
 
 func (returnsToNewlines) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
-	return transform.Nop.Transform(dst, bytes.ReplaceAll(src, []byte("\r"), []byte("\n")), atEOF)
+	for ; read < len(src); read, written = read+1, written+1 {
+		switch rest := src[read:]; {
+		case written == len(dst):
+			return written, read, transform.ErrShortDst
+		case string(rest) == "\r" && !atEOF:
+			return written, read, transform.ErrShortSrc
+		case bytes.HasPrefix(rest, []byte("\r\n")): // which is one line break
+			read++
+		}
+		if dst[written] = src[read]; src[read] == '\r' {
+			dst[written] = '\n'
+		}
+	}
+	return written, read, nil
 }
 
 func trimmed(cells []string) []string {
@@ -217,6 +230,9 @@ func (t *table) nameColumns(names []string) error {
 		i := columnNamed(t.columns, name)
 		if i < 0 {
 			return fmt.Errorf("the header has no column %q, but only %q", name, t.columns)
+		}
+		if t.Types[t.columns[i]] != "" && t.Types[name] != "" && t.Types[t.columns[i]] != t.Types[name] {
+			return fmt.Errorf("the column %q has two types, as %s and as %s", t.header[i], t.columns[i], name)
 		}
 		t.columns[i] = name
 	}
@@ -301,6 +317,9 @@ func (t *table) parse(cells []string) (key string, value []byte, err error) {
 		if !utf8.ValidString(cell) {
 			return "", nil, errEncoding
 		}
+		if len(cells) > len(t.columns) && strings.Contains(cell, "\r") {
+			return "", nil, errors.New("a cell has a carriage return, and the row too many cells: end all lines in one way")
+		}
 		if cell != "" && (i >= len(t.columns) || t.columns[i] == "") {
 			return "", nil, fmt.Errorf("column %d has %.40q, and no name in the header: is there a %q that needs quotes?", i+1, cell, t.separator)
 		}
@@ -335,9 +354,10 @@ func (t *table) key(cells []string) (string, error) {
 		}
 	}
 	return t.keyOf(func(name string) jsontext.Value {
-		cell := cells[columnNamed(t.columns, name)]
-		typed, _ := t.appendCell(nil, name, cell)
-		if t.Types[name] == "number" && cell != "" && !bytes.ContainsAny(typed, ".eE") && floatMark.MatchString(cell) {
+		i := columnNamed(t.columns, name)
+		column, cell := t.columns[i], cells[i] // --type may spell it otherwise
+		typed, _ := t.appendCell(nil, column, cell)
+		if t.Types[column] == "number" && cell != "" && !bytes.ContainsAny(typed, ".eE") && floatMark.MatchString(cell) {
 			typed = append(typed, ".0"...) // which shows that it has been a float
 		}
 		return typed
