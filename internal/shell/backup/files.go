@@ -152,5 +152,22 @@ func (w *writer) finish(adding error) (*Manifest, error) {
 	for _, name := range slices.Sorted(maps.Keys(w.sums)) {
 		sums = fmt.Appendf(sums, "%x  %s\n", w.sums[name], name)
 	}
-	return w.manifest, w.dest.Put(w.ctx, sumsName, sums)
+	if err := w.put(sumsName, sums); err != nil {
+		return nil, err
+	}
+	return w.manifest, w.checkPlace()
+}
+
+// checkPlace fails if a file has left the store, as when a folder is moved or cleared meanwhile.
+func (w *writer) checkPlace() error {
+	names, err := w.dest.Names(w.ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(w.sums)) {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("%s is no longer in %v: something has moved or deleted it", name, w.dest)
+		}
+	}
+	return nil
 }

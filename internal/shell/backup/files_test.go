@@ -194,3 +194,33 @@ func TestNothingIsReadThatHasChangedSinceItWasVerified(t *testing.T) {
 		t.Error("the change is no error")
 	}
 }
+
+func TestABackupWhoseFilesHaveLeftTheirPlaceFails(t *testing.T) {
+	for name, disturb := range map[string]func(dir string) error{
+		"a file is deleted":      func(dir string) error { return os.Remove(filepath.Join(dir, objectsName(0))) },
+		"the folder is replaced": func(dir string) error { return errors.Join(os.Rename(dir, dir+".1"), os.Mkdir(dir, 0o700)) },
+	} {
+		dir := filepath.Join(t.TempDir(), "monday")
+		must(t, folder(dir).Prepare(t.Context()))
+		w := newWriter(t.Context(), folder(dir), &Manifest{})
+		must(t, w.add(&entries[0]))
+		w.closeFile()
+		must(t, errors.Join(w.storing.Wait(), disturb(dir)))
+		if _, err := w.finish(nil); err == nil || !strings.Contains(err.Error(), objectsName(0)) {
+			t.Errorf("if %s, it ends with %v", name, err)
+		}
+	}
+}
+
+func TestABackupIsWhereTheSystemFindsItsPath(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(t, errors.Join(os.MkdirAll("volume/last", 0o700), os.Symlink("volume/last", "link"), os.Mkdir("monday", 0o700)))
+	dest := folder("link/../monday")
+	must(t, dest.Prepare(t.Context()))
+	_, err := newWriter(t.Context(), dest, &Manifest{}).finish(nil)
+	must(t, err)
+	for _, name := range []string{"volume/monday", string(dest)} {
+		_, err = Verify(t.Context(), name, nil)
+		must(t, err)
+	}
+}
