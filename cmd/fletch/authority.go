@@ -153,11 +153,14 @@ and are also in ca.pem in every data folder, and at /ca.pem on every proxy.`,
 		if err := place.Local("the file", args[0]); err != nil {
 			return err
 		}
-		// Clients may be reading the file.
-		if err := os.WriteFile(args[0]+".new", []byte(all.TrustFile()), 0o644); err != nil {
+		file, err := place.Replaceable(args[0]) // clients may be reading it
+		if err != nil {
 			return err
 		}
-		if err := os.Rename(args[0]+".new", args[0]); err != nil {
+		if err := os.WriteFile(file+".new", []byte(all.TrustFile()), 0o644); err != nil {
+			return err
+		}
+		if err := os.Rename(file+".new", file); err != nil {
 			return err
 		}
 		return out.line(all, "%s now trusts %s", args[0], strings.Join(fingerprintsIn(args[0]), " and "))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -55,5 +56,22 @@ func expectRefusal(t *testing.T, args []string, says string) {
 	root.SetArgs(args)
 	if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), says) || strings.Contains(strings.ToLower(err.Error()), "sesame") {
 		t.Errorf("%q ends with %v", args, err)
+	}
+}
+
+func TestAnAuthorityIsExportedToWhereALinkLeads(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }))
+	defer proxy.Close()
+	t.Setenv("FLETCH_URL", proxy.URL)
+	t.Setenv("FLETCH_TOKEN", "t")
+	t.Chdir(t.TempDir())
+	root := newRoot()
+	root.SetArgs([]string{"authority", "export", "ca.pem"})
+	root.SetOut(io.Discard)
+	if err := errors.Join(os.WriteFile("shared.pem", []byte("old"), 0o600), os.Symlink("shared.pem", "ca.pem"), root.ExecuteContext(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if text, err := os.ReadFile("shared.pem"); err != nil || string(text) == "old" {
+		t.Errorf("it has %q: %v", text, err)
 	}
 }

@@ -132,9 +132,22 @@ func (r *redirection) write(text []byte) error {
 	if start >= r.written.Bytes { // or else it has been emptied since the last check, which the next must see
 		r.written = ending{Bytes: start}
 	}
+	if r.isTornAt(start) {
+		text = append([]byte("\n"), text...)
+	}
 	r.written = r.written.after(text)
 	_, err = r.Write(text)
 	return errors.Join(err, r.Sync())
+}
+
+// isTornAt reports whether the file ends within a line, as a full disk or a kill may have left it. That line comes again.
+func (r *redirection) isTornAt(end int64) bool {
+	file, err := os.Open(r.path) // standard output cannot be read
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return end > 0 && !ending{end, []byte("\n")}.isIn(file)
 }
 
 // check reports each loss once.

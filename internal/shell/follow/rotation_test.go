@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
@@ -269,5 +270,39 @@ func TestTheRuleForGapsAppliesToAFileThatIsEmptied(t *testing.T) {
 		if err := follower.Run(t.Context()); IsGap(err) != (rule == Stop) || strings.Join(keysIn(path), " ") != wants {
 			t.Errorf("with %s it ends with %v, and has %v", rule, err, keysIn(path))
 		}
+	}
+}
+
+// A full disk or a kill leaves such a line. Its page comes again, and must not be joined to it.
+func TestALineThatWasTornOnStandardOutputSpoilsNoOther(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "orders.jsonl")
+	must(t, os.WriteFile(path, []byte(`{"ke`), 0o600))
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	must(t, err)
+	defer out.Close()
+	pipe, err := ToPipe(out, path+".cursor", "the test")
+	must(t, err)
+	must(t, errors.Join(keepKey(t, pipe, "a"), keepKey(t, pipe, "b"), pipe.Close()))
+	if text, _ := os.ReadFile(path); fmt.Sprint(keysIn(path)) != "[a b]" || bytes.Count(text, []byte("\n")) != 3 {
+		t.Errorf("it has %s", text)
+	}
+}
+
+func TestACursorIsSavedWhereItsLinkLeads(t *testing.T) {
+	path, volume := filepath.Join(t.TempDir(), "orders.jsonl"), filepath.Join(t.TempDir(), "cursor")
+	must(t, os.Symlink(volume, path+".cursor"))
+	f, err := startAt(t, path)
+	must(t, err)
+	must(t, keepKey(t, f, "a"))
+	if text, err := os.ReadFile(volume); !bytes.Contains(text, []byte(`"cursor":"a"`)) {
+		t.Errorf("it has %s: %v", text, err)
+	}
+}
+
+func TestANamedPipeIsNoCursor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "orders.jsonl")
+	must(t, syscall.Mkfifo(path+".cursor", 0o600))
+	if _, err := startAt(t, path); err == nil || !strings.Contains(err.Error(), "no ordinary file") {
+		t.Error(err)
 	}
 }

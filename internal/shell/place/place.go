@@ -6,8 +6,11 @@
 package place
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 )
@@ -18,19 +21,22 @@ type mistake struct {
 	looksLike string
 }
 
+// schemes are needed only where the shape of a URL has been lost.
+const schemes = `(s3[an]?|gc?s|az|abfss?|wasbs?|[br]2|s?ftp|ssh|smb|nfs|https?|postgres(ql)?)`
+
 // mistakes are tried in this order.
 var mistakes = []mistake{
 	{regexp.MustCompile(`(?i)^[^/]*=|(^|[/\s;?&])(password|pwd|host|dbname)\s*=`), "a connection string"},
 	// Libraries for paths drop one of a URL's slashes, and may put the working folder in front of it.
 	{regexp.MustCompile(`^[^/]*:|:([/\\]|$)|@[^/]*:|:[^/]*@`), "a URL, or a place on another machine"},
-	{regexp.MustCompile(`(?i)^(//|\\\\|[^/]*@[^/]*/|(s3a?|gs|az|https?|postgres(ql)?)//|[^/]*\.(amazonaws\.com|googleapis\.com|windows\.net)(/|$))`), "a place on another machine"},
+	{regexp.MustCompile(`(?i)^(//|\\\\|[^/]*@[^/]*/|` + schemes + `//|[^/]*\.(amazonaws\.com|googleapis\.com|windows\.net|cloudflarestorage\.com)(/|$))|/` + schemes + `:`), "a place on another machine"},
 	{regexp.MustCompile(`^~|/~(/|$)`), "a path with a ~ that no shell has expanded"},
 	{variable, "a path with a variable that nothing has expanded"},
 	{regexp.MustCompile(`^-$|^[|>]`), "a stream"},
 	{regexp.MustCompile(`^["'\s]|\s$|[[:cntrl:]]`), "a path with stray quotes or white space"},
 }
 
-var variable = regexp.MustCompile("\\$[\\w{(]|%\\w{2,}%|{{|`")
+var variable = regexp.MustCompile("\\$[\\w{(]|%\\w{2,}%|{{|`|<\\w+>")
 
 // HasVariable reports whether a name has what a shell or a template should have replaced.
 func HasVariable(name string) bool { return variable.MatchString(name) }
@@ -59,4 +65,25 @@ func Existing(role, name string) error {
 		return nil
 	}
 	return Local(role, name)
+}
+
+// Replaceable is the name to give a file that takes another's place by a rename. That would replace a symbolic link,
+// and leave its target as it was, so links are followed, also to a file that is not there yet. Devices and pipes are refused.
+func Replaceable(name string) (string, error) {
+	for {
+		info, err := os.Stat(name) // which also finds a loop, and a link that the system forbids
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		} else if err == nil && !info.Mode().IsRegular() {
+			return "", fmt.Errorf("%s is no ordinary file", name)
+		}
+		target, _ := os.Readlink(name) // what is no link has none
+		if target == "" {
+			return name, nil
+		}
+		if folder, _ := filepath.Split(name); !filepath.IsAbs(target) {
+			target = folder + target
+		}
+		name = target
+	}
 }
