@@ -10,7 +10,7 @@ Once the date had come, a proxy started on a copy that had the change. Its feed 
 **Cause.** An erasure that had ended covered changes by their dates. Three fixes had each added a way to learn of wrong dates, and this case escaped them all.
 
 **Fix.** The dates only guarded against an erasure that names too high a version. So the version is now lowered to the key's last, and an erasure masks by versions alone.
-The notes of wrong dates are gone: those from receipts, from erased changes, from dropped files, and the rule for dates that are still to come.
+The notes of wrong dates are gone: those from receipts, from erased changes and from dropped files.
 
 | Where the version is lowered | Why |
 |---|---|
@@ -27,7 +27,7 @@ The first version of this waited for ever for the holder of a key in an unknown 
 **What lost.**
 - A flag in the atlas for erasures whose version was checked. It needs version 4, and until then erasures would have had neither the flag nor the notes.
 - Lowering the versions in the ledgers of 86c36ac3 at the upgrade. One that was too high would then hide the writes between its erasure and the upgrade, and only their dates tell those apart.
-  So those entries keep the dates that they were stored with. They no longer cover a date that no proxy had a note of while it is still to come. Erasing the key again mends both.
+  So those entries keep the dates that they were stored with. They also keep the rule for dates that are still to come ([bug 2280](bug-2280-an-upgrade-uncovers-an-erased-value.md)). Erasing the key again frees it of dates.
 
 **Cost.** An erasure needs its key's holder: once for the request, and once for each proxy. If a shelf goes on from old disks and repeats versions, feeds hide the new values that bear erased ones.
 

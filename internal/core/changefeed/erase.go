@@ -45,7 +45,8 @@ func (e eraser) covers(key []byte, version object.Version, at object.Millis) boo
 }
 
 // apply returns a run with markers in the place of the values, and reports whether it had any.
-func (e eraser) apply(r run) (_ run, changed bool) {
+// Records that are dated after some time count as misdated, and so as older than any erasure.
+func (e eraser) apply(r run, latest object.Millis) (_ run, changed bool) {
 	if len(e) == 0 {
 		return r, false
 	}
@@ -53,7 +54,7 @@ func (e eraser) apply(r run) (_ run, changed bool) {
 	// Most runs have nothing to erase, and are not copied.
 	var records []byte
 	_ = Each(r.records, func(record *Record, encoded []byte) bool { // a store has encoded them
-		erased := e.eraseIn(record)
+		erased := e.eraseIn(record, latest)
 		if erased && !changed {
 			records = append(make([]byte, 0, len(r.records)), r.records[:untouched]...)
 			changed = true
@@ -74,14 +75,18 @@ func (e eraser) apply(r run) (_ run, changed bool) {
 	return r, changed
 }
 
-func (e eraser) eraseIn(r *Record) (changed bool) {
+func (e eraser) eraseIn(r *Record, latest object.Millis) (changed bool) {
+	at := r.At
+	if at > latest {
+		at = Oldest
+	}
 	for i := range r.Changes {
 		switch c := &r.Changes[i]; {
 		case len(c.Value)+len(c.Replaced) == 0:
-		case e.covers(c.Key, c.Version, r.At):
+		case e.covers(c.Key, c.Version, at):
 			*c = Change{Key: c.Key, Version: c.Version, Previous: c.Previous, Erased: !c.Deleted(), PreviousErased: c.Previous != 0}
 			changed = true
-		case c.Previous != 0 && !c.PreviousErased && e.covers(c.Key, c.Previous, r.At):
+		case c.Previous != 0 && !c.PreviousErased && e.covers(c.Key, c.Previous, at):
 			*c = Change{Key: c.Key, Version: c.Version, Previous: c.Previous, Value: c.Value, Erased: c.Erased, PreviousErased: true}
 			changed = true
 		}
@@ -156,7 +161,7 @@ func (s *Store) erasedCopy(seg, was *segment, e eraser) (data []byte, blocks []b
 		}
 		encoded := reader.packed
 		whole += int64(len(encoded))
-		if r, changed := e.apply(r); changed {
+		if r, changed := e.apply(r, Now); changed {
 			encoded, b.header = encodeBlock(nil, &r)
 			found = true
 		}

@@ -1,23 +1,32 @@
 package changefeed
 
-import "github.com/halden-market/fletch/internal/core/atlas"
+import (
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/object"
+)
 
 // Mask takes erased values out of records that may come from anywhere: from a disk that has missed
 // an erasure, or from a cut that is older than it. It never changes, and its zero value hides nothing.
-type Mask struct{ through eraser }
+type Mask struct {
+	through eraser
+	latest  object.Millis
+}
 
 // NewMask returns the mask of some erasures.
 func NewMask(erasures []atlas.Erasure) Mask {
-	m := Mask{make(eraser, len(erasures))}
+	m := Mask{make(eraser, len(erasures)), Now}
 	for _, erasure := range erasures {
 		m.through.add(erasure)
 	}
 	return m
 }
 
+// AndAfter returns a mask in which even the erasures that have dates cover those after some time.
+func (m Mask) AndAfter(latest object.Millis) Mask { return Mask{m.through, latest} }
+
 // Apply returns encoded records with markers in the place of the erased values. It does not change its argument.
 func (m Mask) Apply(records []byte) []byte {
-	masked, _ := m.through.apply(run{records: records})
+	masked, _ := m.through.apply(run{records: records}, m.latest)
 	return masked.records
 }
 

@@ -70,7 +70,7 @@ func (s *Store) write(w waiting) error {
 	}
 	seg := s.segmentFor(w.of, r.First)
 	var h header
-	erased, _ := eraserOf(s.writer.atlas, w.of.id.Feed, 0).apply(r)
+	erased, _ := eraserOf(s.writer.atlas, w.of.id.Feed, 0).apply(r, Now)
 	s.writer.scratch, h = encodeBlock(s.writer.scratch, &erased)
 	if err := s.appendTo(seg, s.writer.scratch); err != nil {
 		s.locked(func() { seg.torn, s.disk.failing = true, true })

@@ -122,13 +122,25 @@ func (s *Service) Owed(a *atlas.Atlas) *atlas.Atlas {
 	owing := *a
 	owing.Erasures = nil
 	if s.hasCaughtUp() {
-		owing.Erasures = append(s.missed(a), a.Erasures...)
+		missed, future := s.missed(a), object.Span{First: s.latestDate() + 1, Last: changefeed.Now}
+		for _, e := range missed {
+			if e.Dates != nil {
+				e.Dates.Later = append(slices.Clone(e.Dates.Later), future)
+			}
+		}
+		owing.Erasures = append(missed, a.Erasures...)
 	}
 	return &owing
 }
 
 // Mask takes the values that this proxy knows to be erased out of some records.
-func (s *Service) Mask(records []byte) []byte { return s.ledger.Load().mask.Apply(records) }
+func (s *Service) Mask(records []byte) []byte {
+	return s.ledger.Load().mask.AndAfter(s.latestDate()).Apply(records)
+}
+
+// latestDate is the last that right clocks can have given a change. A later one does not show that the change has followed an erasure.
+// That matters only for the entries of earlier releases, which go by dates.
+func (s *Service) latestDate() object.Millis { return max(s.Now(), s.Feeds.Past()) + wrongLead }
 
 // MaskPage takes all erased values out of a page that is about to leave.
 func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
@@ -140,7 +152,7 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 		}
 	}
 	l := s.ledger.Load()
-	mask, doubtful := l.mask, changefeed.Mask{}
+	mask, doubtful := l.mask.AndAfter(s.latestDate()), changefeed.Mask{}
 	begun := s.Proxy.Atlas().Erasures // the keepers may have yet to rewrite their files, and never rewrite a cut
 	if cut := page.Cursor.Snapshot; page.Snapshot {
 		if cut.Cut < l.Forgotten {

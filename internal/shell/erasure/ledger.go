@@ -40,7 +40,7 @@ type entry struct {
 	Key     object.Key     `json:"key"`
 	Through object.Version `json:"through"`
 	// DoneAt is anyDate, unless an earlier release has made the entry. That one's Through may be any number, so it covers
-	// only the changes that are dated up to DoneAt, or within Misdated.
+	// only the changes that are dated up to DoneAt, within Misdated, or in the future.
 	DoneAt object.Millis `json:"done_at"`
 	// DoneIn is the atlas at which some proxy had done it. It does not concern later cuts.
 	DoneIn   atlas.Version `json:"done_in"`

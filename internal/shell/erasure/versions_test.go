@@ -29,6 +29,17 @@ func (c *cluster) oldDisk() *Service {
 	return c.proxies[0].service
 }
 
+// withStored is oldDisk, among proxies whose ledgers have only some entry.
+func (c *cluster) withStored(stored entry) *Service {
+	for i, p := range c.proxies {
+		if err := (&ledger{Entries: []entry{stored}, Done: stored.ID}).write(p.file); err != nil {
+			c.t.Fatal(err)
+		}
+		c.start(i)
+	}
+	return c.oldDisk()
+}
+
 // Bugs 1485, 1730, 1731 and 1930.
 func TestAnOldDiskBringsBackNoErasedValueWhateverItsDate(t *testing.T) {
 	c := newCluster(t)
@@ -46,18 +57,22 @@ func TestAnOldDiskBringsBackNoErasedValueWhateverItsDate(t *testing.T) {
 func TestAnErasureOfAnEarlierReleaseKeepsToItsDates(t *testing.T) {
 	c := newCluster(t)
 	id, done := c.erase("k"), c.now
-	stored := entry{ID: id, Key: "k", Through: 1 << 60, DoneAt: done, DoneIn: id, Misdated: []object.Span{{First: done + day, Last: done + day}}}
-	for i, p := range c.proxies {
-		if err := (&ledger{Entries: []entry{stored}, Done: id}).write(p.file); err != nil {
-			t.Fatal(err)
-		}
-		c.start(i)
-	}
-	s := c.oldDisk()
+	c.now += 2 * day
+	s := c.withStored(entry{ID: id, Key: "k", Through: 1 << 60, DoneAt: done, DoneIn: id, Misdated: []object.Span{{First: done + day, Last: done + day}}})
 	for at, want := range map[object.Millis]bool{done: false, done + 1: true, done + day: false, done + day + 1: true} {
 		if got := c.shownBy(s, 5, at); got != [3]bool{want, want, want} {
 			t.Errorf("a change of %d ms after the erasure is shown %v", at-done, got)
 		}
+	}
+}
+
+// Bug 2280. A change that is dated in the future has not followed the erasure, whether or not that has a note of its date.
+func TestAnErasureOfAnEarlierReleaseStillHidesAFutureDate(t *testing.T) {
+	c := newCluster(t)
+	id := c.erase("k")
+	s := c.withStored(entry{ID: id, Key: "k", Through: 6, DoneAt: c.now, DoneIn: id})
+	if erased, later := c.shownBy(s, 6, c.now+day), c.shownBy(s, 7, c.now+day); erased != [3]bool{} || later != [3]bool{true, true, true} {
+		t.Errorf("the erased value is shown %v, and a later one %v", erased, later)
 	}
 }
 
