@@ -18,7 +18,7 @@ The one exception needs the cluster's receipts, and so follows the join.
 | `--log-level warn` | the line for each admin's command | That line is written at any level |
 | `--advertise-addr`, `--advertise-url` | They are recorded for good | A host and a port that can be dialled, and no password or query |
 | Those two, or both listeners, on one port | The proxy could never start | Refused |
-| An `http://` URL for a port that serves TLS | Clients send tokens in the clear, and get no answer | Refused |
+| An `http://` URL for a port that serves TLS | Clients send tokens in the clear, and get no answer | Refused at every start, since `serve` may lack the `--plain-http` of `init` |
 | `--listen`, `--peer-listen`, `--join`, `--tls-name` | Malformed ones were passed over, or tried for ever | Refused |
 | `--tls-cert`, `--tls-key`, `--plain-http` | They were checked after the join | Checked before it |
 | A list or a table in the file, for one value | It became text, such as the folder `map[path:x]` | Refused |
@@ -31,6 +31,7 @@ A data folder in memory breaks the assumption that disks sync honestly. It is no
 - A default for `--erase-within` that grows with the receipts. No upgrade would stop, but the hour that the manual promises would be broken in silence, which was the fault.
 - Refusing long receipts in `init`. It does not know the proxies' flag, so it prints the one that they need.
 - Refusing a recorded address or a short time of an existing cluster. Those cannot be changed, so the cluster could not be upgraded.
+- Refusing port 0, or the name of a service, for a listener. 86c36ac3 takes both, and they do no harm unless they are advertised.
 
 ## Commands that claimed too much
 `erase cart/77` said "deleted" for a key that never existed. It now names each key as deleted or absent. An absent one is no error, since keys are erased again after a restore, and its old values are still erased.

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/dev/loopback"
 )
 
 // outlive copies a proxy's disk, and then has it join again empty.
@@ -60,7 +59,7 @@ func TestAnOutlivedDiskPutsOutNoSuccessorThatAnswers(t *testing.T) {
 	p := c.Process("tokyo-1")
 	c.outlive(p)
 	successor, copied := c.idOf(p.Name), p.Data+".copy"
-	argv := append(slices.Clone(p.Argv[1:]), "--data", copied, "--listen", loopback.ForTest(t), "--peer-listen", loopback.ForTest(t))
+	argv := append(slices.Clone(p.Argv[1:]), "--data", copied, "--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0")
 	for range 2 { // a refusal leaves the folder as it was
 		said, err := exec.CommandContext(within(t), p.Argv[0], argv...).CombinedOutput()
 		if err == nil || !strings.Contains(string(said), "has replaced it is running") {

@@ -31,6 +31,14 @@ func TestAProxyRefusesToPromiseAnErasureThatReceiptsWouldOutlast(t *testing.T) {
 	c.admin().types("dev --receipts 2h --dir "+t.TempDir(), 1, "--erase-within 2h25m0s")
 }
 
+func TestAProxyServesNoTLSAtAURLThatWasRecordedAsPlain(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true})
+	p := c.Processes()[2]
+	p.Kill()
+	c.admin().types("serve --data "+p.Data, 1, "send their tokens in the clear")
+}
+
 func TestEraseSaysWhichKeysWereAbsent(t *testing.T) {
 	t.Parallel()
 	admin := start(t, dev.Options{Regions: 3, Proxies: 1, NoDelays: true}).admin()

@@ -67,7 +67,7 @@ func (c *Config) Check() error {
 	}
 	for flag, addrs := range map[string][]string{"--listen": {c.Listen}, "--peer-listen": {c.PeerListen}, "--join": c.Seeds} {
 		for _, addr := range addrs {
-			if _, port, err := net.SplitHostPort(addr); addr != "" && (err != nil || !isPort(port)) {
+			if port, valid := portOf(addr); addr != "" && (!valid || port == 0 && flag == "--join") {
 				return fmt.Errorf("%s takes HOST:PORT, with a port from 1 to 65535, and not %q", flag, addr)
 			}
 		}
@@ -109,26 +109,46 @@ func (c *Config) checkPorts(who atlas.JoinRequest) error {
 		return err
 	}
 	clients, peers := c.listenAddrs(who.Addr, who.URL)
-	switch _, port, _ := net.SplitHostPort(clients); {
-	case u.Host == who.Addr || overlap(clients, peers):
+	if u.Host == who.Addr || overlap(clients, peers) {
 		return errors.New("clients and proxies need a port each: see --listen and --advertise-url, and --peer-listen and --advertise-addr")
-	case u.Scheme == "http" && !c.PlainHTTP && u.Port() == port:
-		return fmt.Errorf("--advertise-url %s would have clients send their tokens in the clear, to a port that expects TLS: use https://, or --plain-http", who.URL)
+	}
+	return c.checkScheme(who.URL)
+}
+
+// checkScheme is for every start, since the cluster keeps the URL and not --plain-http.
+func (c *Config) checkScheme(clientURL string) error {
+	u, err := url.Parse(clientURL)
+	if err != nil || u.Scheme != "http" || c.PlainHTTP {
+		return err
+	}
+	clients, _ := c.listenAddrs("", clientURL)
+	served, _ := portOf(clients)
+	if dialled, _ := portOf(":" + cmp.Or(u.Port(), "80")); dialled == served {
+		return fmt.Errorf("--advertise-url %s would have clients send their tokens in the clear, to a port that expects TLS: use --plain-http, or https:// with an empty folder", clientURL)
 	}
 	return nil
+}
+
+// portOf takes what a listener does, such as the name of a service, or 0 for any port.
+func portOf(addr string) (port int, valid bool) {
+	_, text, _ := net.SplitHostPort(addr)
+	port, err := net.LookupPort("tcp", text)
+	return port, text != "" && err == nil
 }
 
 // overlap reports whether only one of two addresses can be listened at.
 func overlap(a, b string) bool {
 	const everywhere = "*"
 	a, b = reachable(a, everywhere, ""), reachable(b, everywhere, "")
-	hostA, portA, _ := net.SplitHostPort(a)
-	hostB, portB, _ := net.SplitHostPort(b)
-	return portA == portB && (hostA == hostB || hostA == everywhere || hostB == everywhere)
+	hostA, _, _ := net.SplitHostPort(a)
+	hostB, _, _ := net.SplitHostPort(b)
+	portA, _ := portOf(a)
+	portB, _ := portOf(b)
+	return portA != 0 && portA == portB && (hostA == hostB || hostA == everywhere || hostB == everywhere)
 }
 
 // hostName takes no mistyped IP address. A container's name may have only digits.
-var hostName = regexp.MustCompile(`^(([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?|\d{12})$`)
+var hostName = regexp.MustCompile(`^(([\w-]+\.)*[\w-]*([A-Za-z]|\d-\d)[\w-]*\.?|\d{12})$`)
 
 // isHost reports whether a name or an address can stand for one machine.
 func isHost(host string) bool {
