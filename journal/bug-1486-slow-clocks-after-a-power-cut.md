@@ -32,5 +32,8 @@ If the clocks are still slow, a time like `2h` that reaches back beyond the outa
 
 **What no design can mend** is in [the guarantees](../docs/guarantees.md#starts-from-a-time), with its two runs. A gap in one would be a gap after every power cut.
 
+A separate check repaired clocks that were 9 s slow in four equal steps, on real proxies. A start from before that missed a change, with no gap.
+Each step was within what right clocks may show. Adding them up would catch only quick ones, since monotonic clocks may drift by 3 s in 30. So the bound names them.
+
 **Test.** `TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne`, `TestAStartFromBeforeTheRepairOfSlowClocksGetsAGap` and `TestAFrozenProxyIsNoStepOfTheClustersTime`.
 On real processes, `TestAStartFromATimeMissesNothingThatSlowClocksHaveDated` and `TestARevertGoesByTheClustersClock`. `TestSlowClocksThatAreRepairedWhileAllMachinesAreOffLookLikeRightOnes` pins the bound.
