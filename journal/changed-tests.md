@@ -699,7 +699,10 @@ A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPa
 | `TestAParcelWaitsForNoWitnessAndItsGiverStillStops` | It replaces a story that pinned an express parcel's wait, and demands what that wait was for |
 | `TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne` | At version 3 it demands the same waits, but not that requests queue behind a parcel, which only saved time. At version 4 parcels and takes must leave at once, with their marks |
 
-## The tests of erasures and dates, not yet judged by somebody else
+## The tests of erasures and dates
+A reader who did not write them found these as strict, but for one loss. With `TestAnOldDiskBringsBackNoMisdatedChange` went the demand that an entry with dates hide a change of the future, and [bug 2280](bug-2280-an-upgrade-uncovers-an-erased-value.md) came in.
+`TestAnErasureOfAnEarlierReleaseStillHidesAFutureDate` demands that again. The test of bug 1486 is weaker than its expected failure by design, since its consumer tells its clock, and another test pins that bound.
+
 | Test | Change |
 |---|---|
 | `TestAnOldDiskBringsBackNoErasedValueWhateverItsDate` | It replaces the tests of notes of wrong dates. Those demanded that an erased version be shown at other dates, which was [bug 1930](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md) |
@@ -707,6 +710,13 @@ A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPa
 | `TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne` | It is the expected failure of bug 1486, with a consumer that tells its clock |
 | `TestAnErasedKeyIsInNoProxysMemory` | It joins the expected failure of bug 1300 and the test of a rolling restart. The command has more time, since it now includes the restarts |
 | `TestOldValuesLeaveEveryDiskByThemselves`, and the audit's `erasure` | `--erase-within 1m` is now refused, so they give 91s. Their limits are the same |
+
+These two have not yet been judged by somebody else.
+
+| Test | Change |
+|---|---|
+| The seeds' handicaps | One begins only after a dead proxy's last late report: [bug 2281](bug-2281-a-handicap-met-the-storms-last-fault.md). Its limits are the same |
+| `TestAnErasureOfAnEarlierReleaseKeepsToItsDates` | It looks once its dates have come, since those of the future are hidden again |
 
 ## The gate, in place of the door
 | Test | What became of it |

@@ -60,10 +60,25 @@ func (c *Cluster) but(some []*Machine) []*Machine {
 	return c.where(func(m *Machine) bool { return !slices.Contains(some, m) })
 }
 
+// outlastTheDead waits until no late report can put a dead proxy back among the voters, or on the roll.
+// A handicap would otherwise be the second of two faults, which together may take half of the proxies.
+func (t *trial) outlastTheDead() error {
+	const noticedWithin = 3 * time.Second
+	last := t.lastReportOfTheDead()
+	if last == 0 || t.now >= last+noticedWithin {
+		return nil
+	}
+	t.Advance(last + noticedWithin - t.now)
+	return t.settle()
+}
+
 func (t *trial) limp() error {
 	const operations, length = 60, 3 * time.Second
 	if t.plan.Handicap == "" {
 		return nil
+	}
+	if err := t.outlastTheDead(); err != nil {
+		return err
 	}
 	cs, victims := t.clients, []*Machine{pick(t.nemesis.rng, t.where(t.member)...)}
 	if t.plan.Regional {

@@ -11,10 +11,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// Each copy makes the dead proxy seem alive, so nothing takes its place until the last has come.
-func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
-	t.Parallel()
-	plan := Plan{Options: Options{Regions: 7, Proxies: 1, Settings: atlas.DefaultSettings()}}
+// withLateReports kills a proxy whose reports arrive again each second, from some delay up to 100 s.
+func withLateReports(t *testing.T, begin time.Duration) *trial {
+	plan := Plan{Options: Options{Regions: 7, Proxies: 1, Settings: atlas.DefaultSettings()}, Handicap: "slow-clock", Load: Load{Keys: 3, Width: 1}}
 	c, err := Start(plan.Options)
 	if err != nil {
 		t.Fatal(err)
@@ -22,7 +21,7 @@ func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
 	dead := c.where(func(m *Machine) bool { return !slices.Contains(c.atlas.Voters, m.ID()) })[0]
 	end := c.Watch(func(from, to *Machine, m wire.Message) bool {
 		if _, reports := m.(*atlas.Report); reports && from == dead {
-			for delay := time.Second; delay < 100*time.Second; delay += time.Second {
+			for delay := begin; delay < 100*time.Second; delay += time.Second {
 				c.deliverCopy(from, to, m, delay)
 			}
 		}
@@ -31,9 +30,30 @@ func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
 	c.Advance(2 * time.Second)
 	end()
 	dead.Crash()
+	return newTrial(c, plan)
+}
+
+// Bug 2281.
+func TestNoHandicapBeginsBeforeADeadProxysLastLateReport(t *testing.T) {
+	t.Parallel()
+	c := withLateReports(t, 99*time.Second)
+	c.Deploy(c.anyRunning().Name, module, firstEdition.source())
+	c.Advance(5 * time.Second)
+	if err := inTurn(c.settle, c.limp); err != nil {
+		t.Fatal(err)
+	}
+	if dead := c.where(func(m *Machine) bool { return !m.Running() })[0]; c.now < dead.lastLateReport || c.atlas.Proxy(dead.ID()).State != atlas.Absent {
+		t.Errorf("it is over at %v, with a report at %v", c.now, dead.lastLateReport)
+	}
+}
+
+// Each copy makes the dead proxy seem alive, so nothing takes its place until the last has come.
+func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
+	t.Parallel()
+	c := withLateReports(t, time.Second)
 	died := c.now
 	c.Advance(5 * time.Second)
-	if err := newTrial(c, plan).settle(); err != nil {
+	if err := c.settle(); err != nil {
 		t.Fatal(err)
 	}
 	if c.now-died < settleLimit+5*time.Second {
