@@ -66,6 +66,24 @@ func TestARefusalIsBelievedOnlyIfItsProxyRemembersTheWholeAttempt(t *testing.T) 
 	}
 }
 
+func TestARestartedProxyIsAskedAgainAtOnceByItsRunsName(t *testing.T) {
+	for _, outcome := range []client.Outcome{client.Refused, client.Unknown} {
+		ask := say(503, fmt.Sprintf(`{"outcome":%q,"code":"unavailable","sure_for":"HOST","run":"R2"}`, outcome))
+		named := func(w http.ResponseWriter, r *http.Request) {
+			if attempt := r.Header.Get("Fletch-Attempt"); !strings.HasSuffix(attempt, " R2") {
+				t.Errorf("the attempt is %q", attempt)
+			}
+			forbid(w, r)
+		}
+		f := newFleet(t, time.Hour, []step{ask, named, named}, []step{succeed})
+		for _, want := range []client.Outcome{outcome, client.Refused} {
+			if _, err := f.Put(t.Context(), "k", 1); client.OutcomeOf(err) != want {
+				t.Errorf("got %v, want %q", err, want)
+			}
+		}
+	}
+}
+
 func TestATokenIsRenewedAfterARefusalInDoubtWhichStaysInDoubt(t *testing.T) {
 	inDoubt := say(401, `{"outcome":"unknown","code":"unauthorized"}`)
 	for want, second := range map[client.Outcome]step{"": succeed, client.Unknown: forbid} {

@@ -29,10 +29,17 @@ type signs struct {
 	served   time.Time     // the same, leaving out probes
 	probed   time.Time     // when it was last asked whether it is there
 	quickest time.Duration // the shortest wait for an answer lately
+	run      string        // what it has last asked attempts to name
 }
 
 func newRoster(urls []string) *roster {
 	return &roster{urls: urls, failed: make([]time.Time, len(urls)), signs: make([]signs, len(urls))}
+}
+
+func (r *roster) learnRun(proxy int, run string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.signs[proxy].run = run
 }
 
 func (r *roster) avoid(proxy int) {

@@ -250,6 +250,44 @@ func TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused(t *testing.T) {
 	})
 }
 
+// lateCopier is a hidden server that keeps a copy of the last write.
+type lateCopier struct{ kept atomic.Pointer[http.Request] }
+
+func (l *lateCopier) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Method != http.MethodGet {
+		kept := req.Clone(context.Background())
+		kept.Body, _ = req.GetBody() // it is in memory
+		l.kept.Store(kept)
+	}
+	return http.DefaultTransport.RoundTrip(req)
+}
+
+func TestALateCopyOfARefusedWriteDoesNotRunAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := startSmall(t, 3, 1)
+	proxy, admin, copier := c.Process("osaka-1"), c.at("osaka-1"), new(lateCopier)
+	behind := connect(t, client.Config{URLs: []string{proxy.URL}, Token: c.Token, Transport: copier})
+	eventually(t, func() error {
+		if _, err := behind.Call(within(t), "late.set", client.Call{Write: []string{"late"}}); client.OutcomeOf(err) != client.Refused {
+			return fmt.Errorf("a call of no procedure ends with %w", err)
+		}
+		return nil
+	})
+	late := copier.kept.Load()
+	_, err := admin.Deploy(within(t), "late", "def set(objects, args):\n    objects[0].value = 1\n")
+	check(t, err)
+	proxy.Kill()
+	check(t, proxy.Start())
+	_, err = behind.Call(within(t), "late.set", client.Call{Write: []string{"new"}})
+	check(t, err)
+
+	late.Header.Set("Fletch-Timeout", "10s")
+	resp, err := http.DefaultTransport.RoundTrip(late)
+	check(t, err)
+	check(t, resp.Body.Close())
+	expect(t, admin, "late", "")
+}
+
 const pythonKeys = `
 import sys, fletch
 client = fletch.Client([sys.argv[1]], sys.argv[2])

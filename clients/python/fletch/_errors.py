@@ -67,6 +67,7 @@ class Failure:
     cause: BaseException | None = None
     sure_for: str = ""  # the address that a write must have been sent to for its refusal to be true of every copy, or "*" for any
     sure_within: float = math.inf  # and the age in seconds that its attempt must be under
+    run: str = ""  # set by a proxy that has restarted, and takes only attempts that name it
 
     @classmethod
     def of(cls, kind: type[FletchError], cause: BaseException) -> "Failure":
@@ -89,7 +90,7 @@ class Failure:
         seconds = int(retry_after) if retry_after and retry_after.isdecimal() else 0
         return cls(
             kind, problem.get("detail", ""), status, problem.get("code"), problem.get("versions", {}), seconds,
-            sure_for=problem.get("sure_for", ""), sure_within=problem.get("sure_within_ms", math.inf) / 1000,
+            sure_for=problem.get("sure_for", ""), sure_within=problem.get("sure_within_ms", math.inf) / 1000, run=problem.get("run", ""),
         )
 
     @property

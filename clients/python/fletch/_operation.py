@@ -71,7 +71,7 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
         return Failure(Refused, "the operation has ended")
     headers = {"Authorization": f"Bearer {token}", "Fletch-Timeout": f"{int(wait * 1000)}ms", "Fletch-Target": request.path, **request.headers}
     if not request.reads:
-        headers["Fletch-Attempt"] = f"{proxy.address} {secrets.token_hex(8)}"
+        headers["Fletch-Attempt"] = f"{proxy.address} {secrets.token_hex(8)} {proxy.run}".rstrip()
     if request.tells_clock:
         headers["Fletch-Clock"] = str(time.time_ns() // 1_000_000)
     try:
@@ -93,6 +93,16 @@ def attempt(proxy: Proxy, request: Request, token: str, deadline: float, line: L
     if failure.kind is Refused and not request.reads and not _refuses_every_copy(proxy, request, failure, time.monotonic() - began):
         return replace(failure, kind=Unknown, detail=failure.detail + "; a server on the way may have sent another copy, which may have taken effect")
     return failure
+
+
+def _at_run(proxy: Proxy, send: Callable[[], bytes | Failure]) -> bytes | Failure:
+    """Sends a request, and once more if the proxy asks for its run to be named."""
+    first = send()
+    if not isinstance(first, Failure) or not first.run:
+        return first
+    proxy.run = first.run
+    end = send()
+    return replace(end, kind=Unknown) if first.kind is Unknown and isinstance(end, Failure) and end.kind is Refused else end
 
 
 def _refuses_every_copy(proxy: Proxy, request: Request, failure: Failure, age: float) -> bool:
@@ -283,7 +293,7 @@ class Operation:
                 self._results.put((proxy, Failure(Refused, f"{proxy.address} did not answer")))
                 return
             _start(transfer.follow_upload, proxy, line.branch(), self._id(), size, attempt_time(self._deadline), alone)
-        end = self._tokens.use(lambda token: attempt(proxy, request, token, self._deadline, line, transfer))
+        end = self._tokens.use(lambda token: _at_run(proxy, lambda: attempt(proxy, request, token, self._deadline, line, transfer)))
         self._results.put((proxy, end))
 
     def _failed(self, proxy: Proxy, failure: Failure) -> None:

@@ -33,6 +33,7 @@ class Proxy:
         self._idle: list[tuple[http.client.HTTPConnection, float]] = []  # each with the time when it was kept
         self.cluster = cluster
         self.address = self._url.netloc.rpartition("@")[2].lower().removesuffix(":443" if self._tls else ":80")  # as Host has it
+        self.run = ""  # what it has last asked attempts to name
         self.prefix = self._url.path.rstrip("/")
         self.failed_at = -math.inf
         self.heard_at = -math.inf  # when an answer last began to arrive

@@ -37,6 +37,16 @@ class Between(Case):
             self.assertRaises(kind, self.client(self.proxy(refuse)).put, "k", 1)
         self.assertEqual([names_the_host for names_the_host, _ in set(attempts)], [True, True])
 
+    def test_a_restarted_proxy_is_asked_again_at_once_by_its_runs_name(self) -> None:
+        def named(request: Handler) -> None:
+            has_run = request.headers["Fletch-Attempt"].endswith(" R2")
+            (problem(403, "refused", "forbidden", sure_for="*") if has_run else stored)(request)
+
+        for outcome, kind in [("refused", Refused), ("unknown", Unknown)]:
+            client = self.client(self.proxy(problem(503, outcome, "unavailable", sure_for="*", run="R2"), named, named), self.proxy(stored))
+            self.assertRaises(kind, client.put, "k", 1)
+            self.assertRaises(Refused, client.put, "k", 1)
+
     def test_an_answer_is_read_though_the_proxy_hung_up_on_the_body(self) -> None:
         def refuse_early(request: Handler) -> None:
             if request.headers["Authorization"] == "Bearer 0":

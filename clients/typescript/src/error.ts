@@ -19,6 +19,8 @@ export interface Problem {
   sureFor?: string;
   /** And the age that its attempt must be under. */
   sureWithinMs?: number;
+  /** Set by a proxy that has restarted, and takes only attempts that name it. */
+  run?: string;
   cause?: unknown;
 }
 

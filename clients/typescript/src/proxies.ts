@@ -20,6 +20,8 @@ export interface Proxy {
   probedAt: number;
   /** The shortest wait for an answer lately. */
   quickestMs?: number;
+  /** What it has last asked attempts to name. */
+  run?: string;
 }
 
 export function newProxy(url: string, cluster: Cluster): Proxy {

@@ -50,6 +50,17 @@ test("a refusal is believed only if its proxy remembers the whole attempt", asyn
   assert.equal(words.size, 2);
 });
 
+test("a restarted proxy is asked again by its run's name", async (t) => {
+  const forbidden: Answer = [403, { outcome: "refused", code: "forbidden", sure_for: "*" }];
+  for (const outcome of ["refused", "unknown"] as const) {
+    const { client, seen } = await scripted(t, [[503, { outcome, code: "unavailable", sure_for: "*", run: "R2" }], forbidden, forbidden]);
+    for (const told of [outcome, "refused"]) {
+      await assert.rejects(client.put("k", 1), { outcome: told, status: 403 });
+      assert.match(String(seen.at(-1)!.headers["fletch-attempt"]), / R2$/);
+    }
+  }
+});
+
 test("a token is renewed after a refusal in doubt, which stays in doubt", async (t) => {
   const inDoubt: Answer = [401, { outcome: "unknown", code: "unauthorized" }];
   let tokens = 0;

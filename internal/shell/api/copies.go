@@ -129,10 +129,15 @@ func (s *Server) claim(x *exchange) attempts.Standing {
 
 // checkCopy stops a copy that must not run, since another may be called refused.
 func (s *Server) checkCopy(x *exchange) *problem.Problem {
-	if s.claim(x) != attempts.Barred {
-		return nil
+	switch standing := s.claim(x); {
+	case x.claim.Run != "":
+		p := problem.Unavailable.Because("this proxy has just restarted, and the attempt may be from before that")
+		p.Run, p.AtOnce = x.claim.Run, true
+		return p
+	case standing == attempts.Barred:
+		return problem.Unavailable.Because("this attempt has come before, or was sent to another proxy's --advertise-url. A balancer at such an address must add Via")
 	}
-	return problem.Unavailable.Because("this attempt has come before, or was sent to another proxy's --advertise-url. A balancer at such an address must add Via")
+	return nil
 }
 
 // isOwnAddress reports whether a Host header names the socket at which a request arrived.

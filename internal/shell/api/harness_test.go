@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/shell/api/attempts"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
+	"github.com/halden-market/fletch/internal/shell/clock"
 )
 
 // harness is a server on a fake. It records its exchanges for test/openapi.
@@ -53,6 +55,8 @@ func startAfter(t testing.TB, config Config, change func(*harness)) *harness {
 	config.Backend, config.Self = h.fake, 1
 	config.Log = slog.New(slog.NewTextHandler(&h.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	h.server = New(config)
+	// It seems to have been up for an hour, so that it remembers the whole of a slow attempt.
+	h.server.attempts = attempts.NewLedger(config.Self, func() time.Duration { return clock.Mono() - time.Hour }, config.Restarted)
 	change(h)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

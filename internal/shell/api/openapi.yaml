@@ -19,6 +19,7 @@ info:
     A request gets 400 if its route would ignore a part of it: an unknown, repeated or malformed query parameter, or a body where none is taken.
     Any request may have `Fletch-Target`, with its path and query as they were sent. It gets 400 if a server on the way has changed their meaning.
     A write may have `Fletch-Attempt: HOST WORD`, with the host and port that were dialled, in lower case, and a new random word. Only the proxy that advertises that address then runs it, and only one copy.
+    In the minute after a restart it answers 503 with `run`, unless the header is `HOST WORD RUN`. Send a new attempt at once, and keep naming that run.
     Every GET route also answers HEAD. A request's line and headers have at most 64 KiB. Beyond 4 KiB, the connection is closed after the answer.
 
     An admin's command, which is any request that changes procedures, tokens, issuers, endpoints, membership or the like, takes an
@@ -1462,6 +1463,7 @@ components:
         region: {$ref: "#/components/schemas/Region"}
         sure_for: {type: string, description: "With a write's refusal: the host and port to which its client must have sent it for `refused` to be true of every copy, or * for any."}
         sure_within_ms: {type: integer, description: "With `sure_for`, for a write with `Fletch-Attempt`: the refusal is true of every copy only if the attempt was sent less than this long ago."}
+        run: {type: string, description: What `Fletch-Attempt` must end with at this proxy.}
         id: {type: string, description: The operation ID.}
         unreached_shelves: {type: array, items: {type: integer}, description: The shelves that keep a revocation from being confirmed.}
         versions: {$ref: "#/components/schemas/Versions"}

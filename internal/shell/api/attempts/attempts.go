@@ -8,10 +8,14 @@
 //
 // So the first copy's refusal is true of all, if it really is the first. The proxy's notes go back only so far: to its start, or to when it last
 // had no room. It tells the client how far, and the client believes a refusal only if its attempt is younger. That compares two durations, and no dates.
+//
+// A restart also forgets the attempts that were refused, of which a copy may be on its way. So at first the proxy runs only those that
+// name its new run. None that was sent before can.
 package attempts
 
 import (
 	"bytes"
+	"crypto/rand"
 	"hash/maphash"
 	"net/url"
 	"strings"
@@ -23,6 +27,7 @@ import (
 )
 
 // Header has the address that was dialled, in lower case, a space, and a word that no other attempt has.
+// Another space and the proxy's run follow, once the client has been told of one.
 const Header = "Fletch-Attempt"
 
 // Dialled is the address in such a header.
@@ -55,6 +60,8 @@ type Claim struct {
 	Standing Standing
 	// Since is the time from which the proxy has noted all attempts. A copy that came earlier would not show.
 	Since time.Duration
+	// Run, if set, is what the attempt should have named. It must then not run, whatever its standing.
+	Run string
 }
 
 // Ledger is one proxy's notes. It is safe for concurrent use.
@@ -63,6 +70,9 @@ type Ledger struct {
 	now  func() time.Duration
 	seed maphash.Seed
 	most int
+	// Attempts must name run until namedUntil.
+	run        string
+	namedUntil time.Duration
 
 	mu sync.Mutex
 	// The notes are hashes. A collision bars an attempt, which its client then repeats with another word.
@@ -73,9 +83,13 @@ type Ledger struct {
 	addresses         map[string]object.ProxyID // by that atlas; 0 for one that is shared
 }
 
-// NewLedger takes a monotonic clock.
-func NewLedger(self object.ProxyID, now func() time.Duration) *Ledger {
-	return &Ledger{self: self, now: now, seed: maphash.MakeSeed(), most: mostNoted, current: map[uint64]struct{}{}, began: now(), since: now()}
+// NewLedger takes a monotonic clock, and whether the proxy has run before.
+func NewLedger(self object.ProxyID, now func() time.Duration, restarted bool) *Ledger {
+	l := &Ledger{self: self, now: now, seed: maphash.MakeSeed(), most: mostNoted, current: map[uint64]struct{}{}, began: now(), since: now()}
+	if restarted {
+		l.run, l.namedUntil = rand.Text(), now()+keep
+	}
+	return l
 }
 
 // Claim judges a copy by its header, and notes it. It must be called only once for each copy.
@@ -90,16 +104,20 @@ func (l *Ledger) Claim(a *atlas.Atlas, header []byte) Claim {
 	case 0:
 		return Claim{Standing: Unproven}
 	case l.self:
-		standing := l.note(hash)
-		return Claim{standing, l.since}
+		now := l.now()
+		claim := Claim{Standing: l.note(hash, now)}
+		claim.Since = l.since
+		if now < l.namedUntil && !bytes.HasSuffix(header, []byte(l.run)) {
+			claim.Run = l.run
+		}
+		return claim
 	default:
 		return Claim{Standing: Barred}
 	}
 }
 
 // note never forgets early to make room, since a late copy of a refused attempt could then run.
-func (l *Ledger) note(hash uint64) Standing {
-	now := l.now()
+func (l *Ledger) note(hash uint64, now time.Duration) Standing {
 	if now-l.began >= keep {
 		l.previous, l.current = l.current, map[uint64]struct{}{}
 		l.since, l.began = max(l.since, l.began), now

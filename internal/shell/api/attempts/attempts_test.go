@@ -28,7 +28,7 @@ type bench struct {
 
 func newBench(t *testing.T) *bench {
 	b := &bench{t: t, now: time.Second}
-	b.Ledger = NewLedger(1, func() time.Duration { return b.now })
+	b.Ledger = NewLedger(1, func() time.Duration { return b.now }, false)
 	return b
 }
 
@@ -82,9 +82,33 @@ func TestAFullLedgerForgetsNothingAndProvesNothingMore(t *testing.T) {
 	b.expect("c", First, missed) // its client has waited since before that, and so believes no refusal
 }
 
+func TestForAMinuteAfterARestartAnAttemptMustNameTheNewRun(t *testing.T) {
+	b := newBench(t)
+	asked := func(rest string) string { return b.Claim(fleet, []byte("one.example "+rest)).Run }
+	restart := func() { b.Ledger = NewLedger(1, b.Ledger.now, true) }
+	if asked("a") != "" {
+		t.Error("a first run asks to be named")
+	}
+	restart()
+	second := asked("a")
+	if second == "" || asked("b "+second) != "" {
+		t.Errorf("the second run asks for %q, or does not take it", second)
+	}
+	restart()
+	b.now += keep - 1
+	if asked("b "+second) == "" {
+		t.Error("the third run takes an attempt of the second")
+	}
+	b.now++
+	if asked("c") != "" {
+		t.Error("it still asks after a minute")
+	}
+	b.expect("b "+second, Barred, 0)
+}
+
 func BenchmarkClaim(b *testing.B) {
 	var now time.Duration
-	l := NewLedger(1, func() time.Duration { return now })
+	l := NewLedger(1, func() time.Duration { return now }, false)
 	var header []byte
 	for b.Loop() {
 		now += keep / mostNoted

@@ -28,6 +28,8 @@ type Problem struct {
 	Versions json.RawMessage `json:"versions,omitempty"`
 	// SureWithin, in milliseconds, is the age under which the attempt must be for SureFor to hold.
 	SureWithin *int64 `json:"sure_within_ms,omitempty"`
+	// Run is what the client's attempts must name from now on: see package attempts.
+	Run string `json:"run,omitempty"`
 	// Unreached are the shelves that keep a revocation from being confirmed.
 	Unreached []object.ShelfID `json:"unreached_shelves,omitempty"`
 	client.CallContext
