@@ -63,7 +63,8 @@ short-real: export FLETCH_BINARY := $(CURDIR)/bin/test/fletch
 short-real:
 	@$(call test_folders,-short -count 1,$(filter-out $(SIMULATED),$(PACKAGES)))
 
-short-simulated: export GOGC := 400
+# A simulation's heap is small and short-lived, so the default collects far too often.
+short-simulated test-simulated: export GOGC := 400
 short-simulated:
 	@$(call test_folders,-short -exec nice -skip '^($(LONG_TESTS))\$$',$(filter $(SIMULATED),$(PACKAGES)))
 

@@ -11,6 +11,24 @@ And `make test` took 20 minutes on two cores, where the README promises ten.
 - **Everything is compiled once,** on the whole machine, while Debian's packages are installed.
 - **Little runs twice.** After `make test`, only the packages that it shortens run again, and `go vet` runs only within the linter. The shell's tests run with and without the race detector.
 
+## The first whole run
+It ran at 8e88076e with a warm cache, beside other work that kept the load above 100, on a host that took up to 37% of the time. Three stages failed.
+
+| Seconds | On the clock | Processor |
+|---|---|---|
+| `check`, building and compiling | 115 | 1,932 |
+| `race-shell`, of which the log's tests are 424 | 482 | 884 |
+| `test-e2e`: 231 tests, which take 3,969 s together | 438 | 1,823 |
+| `root-operators` | 370 | 836 |
+| each upgrade | 306 to 317 | 340 |
+| `clients`, `race-client`, `test-rest`, `test`, `check-release` | 251, 235, 176, 162, 143 | 1,294 |
+| `audit`, each release's clients, `rotation`, `root-network`, `monitoring` | 98, up to 87, 47, 39, 28 | 519 |
+| in spare time: the simulated tests, the fixed seeds | 1,346 and 1,205 | 6,216 and 5,675 |
+| in spare time: Spin, the linter, `slow-rest` | 624, 547, 1,079 | 720, 606, 501 |
+
+The lanes ended after 759 s, but the run only after 1,461 s, since the other work left little spare time. In all it used 22,000 s of processor time, so an idle machine needs at least 12.4 minutes.
+**Computation is now the limit,** and each further 1,900 s of seeds costs a minute. We have since evened the lanes out, to about 11.5 minutes by these times, given `slow-rest` a processor, and run the simulated tests with `GOGC=400`, whose gain one short trial did not show clearly.
+
 ## The end-to-end tests
 Most slow tests are not parallel, so each half ran one cluster at a time on six processors. On four shared cores the halves took 516 and 991 s, and the untagged tests 662 s. Together they used 1,900 s of processor time.
 
