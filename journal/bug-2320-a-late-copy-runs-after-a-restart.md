@@ -21,4 +21,6 @@ The clients then send a new attempt at once, and keep the name. No attempt from 
 
 **Tests.** `TestALateCopyOfARefusedWriteDoesNotRunAfterARestart`, `TestForAMinuteAfterARestartAnAttemptMustNameTheNewRun`, and `TestARestartedProxyIsAskedAgainAtOnceByItsRunsName` with its like in the other two clients.
 
+The same run with the fix had no such write in 4,605.
+
 **Cost.** One round trip for each client that writes to a proxy in the minute after its restart. It counts as a refusal with the reason `unavailable`.

@@ -729,3 +729,19 @@ These two have not yet been judged by somebody else.
 | `TestAProxyThatIsShortOfTimeRationsHandshakes` | The share is 15% where it was 10%, if no other chore wants it |
 | `TestAFullProxySellsFirstAndRefusesBrowsing` | Deleted, since its twin with the stricter limit passes |
 | Those named `AtTheDoor`, `Door` or `Doorway` that remain | Renamed for the gate |
+
+## The tests of copies, of pages from leaders and of the gate, judged by somebody else
+| Test | Verdict |
+|---|---|
+| The simulator's check of pages from leaders (`lacksConfirmed`) | Sound. It demands what the documents promise, and other writes stay owed. With followers' ends taken for leaders', it fails 40 of 60 seeds of `--feeds`. With no proof of a leader's end it fails 5. It does not count a write as confirmed when only a reader has seen it |
+| `TestAThawedMajorityAnswersOnlyARequestWhoseDateHidesTheFreeze`, `TestAWriteIsLostOnlyWithSnapshotsAndNoWitness` | Sound for the bounds, and no fix of them. The first case of each is the old expected failure's fault, and now demands the old value. The other cases take away one condition each, and keep the old demand |
+| `TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused` | Stricter for the clients, since it reads the stored value. Without an ID it pins the bound. It had no copy that comes after the refusal, and so missed [bug 2320](bug-2320-a-late-copy-runs-after-a-restart.md) |
+| The simulator's operator confirms rebooted disks | Sound for safety, since she confirms no stale disk. But below version 4, seeds no longer show that a power cut needs nobody, and the changelog says that it does need her. She does not look at the version, so only the stories would show a reboot that counts as a copy at version 4 |
+| Bugs 1903 and 1904 | Their limits and workloads are unchanged. The timed simulator now charges 15 µs for a refusal, where it charged 55. Both pass with 55 too |
+| Bug 1352 | Its limits are unchanged, but it passes only with that lower charge, and real refusals take 29 to 36 µs. With 29, 36 or 55 the median holds, at 350 to 392 ms. The checkouts' p99 is then that of reads, where the test allows half |
+| Bug 1908 | The ratio of 16 to 1 is unchanged, and now counts starts. Plain reads have left it |
+| The tests of quotas, earned starts and held refusals | A user could not tell, but for the next three |
+| `TestAtFourTimesItsCapacityADoorRefusesAsFastAsTheCrowdComes`, and the flood that was twice as fast as refusals | A user can tell: part of such a crowd now hears nothing. The README lists that under bug 1012, whose expected failure shows it at five times the capacity |
+| `TestASurgeIsRefusedBeforeItHasProvedToBeARush` | A user can tell, by about 0.1 s |
+| `TestAWindowsRefusalSlowsTheDoorsTurns` | Only by `Retry-After`, when the gate and a window refuse together. Nothing tests that now |
+| `TestAnUnverifiedTokenTakesNobodysTurn` | Looser, and no harm was seen. Beside 4,000 connections that called a procedure of high priority without a valid token, no write of a small service got 429, and none took over 0.2 s. Beside 5,000 with a token, none took over 0.5 s |
