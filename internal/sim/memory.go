@@ -73,11 +73,16 @@ func (cs *clients) shrank(w written) bool {
 	return cs.cluster.checker.shrank[w] || known && knownBefore && size < before-numberDigits
 }
 
-// sizePut is the size of a version, if a transaction has put it and committed.
+// sizePut is the size of a version, if a transaction has put it and committed. The calls that follow change only its digits.
 func (cs *clients) sizePut(w written) (size int, known bool) {
 	for _, e := range cs.clientOps {
 		var outcome object.Outcome
-		if _, err := outcome.UnmarshalMsg(cs.cluster.checker.receipts[e.Op.ID]); err != nil || e.Op.Txn == nil || outcome.Status != object.Succeeded {
+		if _, err := outcome.UnmarshalMsg(cs.cluster.checker.receipts[e.Op.ID]); err != nil || outcome.Status != object.Succeeded {
+			continue
+		}
+		if call := e.Op.Call; call != nil && call.Module == module && (written{e.Op.Keys[0], outcome.Versions[0]}) == w {
+			return cs.sizePut(written{w.key, w.version - 1})
+		} else if e.Op.Txn == nil {
 			continue
 		}
 		for _, put := range e.Op.Txn.Put {
