@@ -692,12 +692,17 @@ A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPa
 | `TestANewerDiskThatReturnsLeavesOneCopyOfAMovedObject` | Stricter. The fault is the same. The expected failure passed on a refusal, and this one demands no old read, the cause in the status, and then one copy that takes writes. Both cases fail without the wait, and the follower's fails without the comparison of lanes |
 | `TestAnAllotmentThatOpensAfterItsWatcherHasEndedFollowsThePrices` | It fails with the library from before either fix, that of bug 1891 or of 1941. But it checked only the last of its 14 changes, and so no longer the first. The reviewer has added a check of the copy after each |
 
-## The tests of marks in the logs, not yet judged by somebody else
-| Test | Change |
+## The tests of marks in the logs, judged by somebody else
+| Test | Verdict |
 |---|---|
-| `TestRestartedVotersAreRecoveredWithTheShelfOnOldDisks` | It replaces a story with the same fault, which demanded that the giver go on: [bug 2100](bug-2100-an-id-runs-twice-after-a-recovery.md). This one demands no old read, the cause in the status, and writes after a second recovery |
-| `TestAParcelWaitsForNoWitnessAndItsGiverStillStops` | It replaces a story that pinned an express parcel's wait, and demands what that wait was for |
-| `TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne` | At version 3 it demands the same waits, but not that requests queue behind a parcel, which only saved time. At version 4 parcels and takes must leave at once, with their marks |
+| `TestRestartedVotersAreRecoveredWithTheShelfOnOldDisks` | Stricter. It replaces a story with the same fault, which demanded that the giver go on: [bug 2100](bug-2100-an-id-runs-twice-after-a-recovery.md). It fails without rule 3. That a sound shelf is spared is now in `TestRestartedVotersThatAreConfirmedOutlastTheRecoveryOfAShelfOnOldDisks` |
+| `TestAParcelWaitsForNoWitnessAndItsGiverStillStops` | As strict, after one addition. It replaces a story that pinned an express parcel's wait, and demands what that wait was for. Two of its three cases fail without marks in the logs. It no longer checked that a parcel went by express, and now does again |
+| `TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne` | As strict for safety: four cases fail without the wait at version 3. Requests need no longer queue behind a parcel, which only saved time. But no story played that wait any more, so `TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver` now runs at version 3 too, and fails without it |
+| `TestExpressParcelsKeepTheirOrderAndTellOfNoGiveWithoutAWitness` | Rightly deleted. No parcel is trimmed, and at version 3 each waits for the mark that covers all its gives. Nothing tests the order in which waiting parcels leave, but the network may change that anyway |
+| `TestAMoveIsLackedOnlyIfNoCommittedEntryHasIt` | Rightly deleted with its function. `TestAShelfThatWaitedForOldDisksIsNotTakenForOneOfThem` still plays the fault that it guarded against |
+| The tests of witnesses on real proxies | As strict. Their bodies are the same, and `RollBack` removes the note, so only a witness can stop the voters. With a build that refutes no log, the two that restore a shelf's voters read the old value |
+
+`TestARecoveryThatIsReviewedRevivesNothingUntilItIsApproved` now also repeats a command that is told to "ask again if it is meant". That refusal is right if the atlas has called the shelf stranded since the command began, and the test already repeated one that came earlier still. All its demands are the same. Nobody else has judged this change.
 
 ## The tests of erasures and dates
 A reader who did not write them found these as strict, but for one loss. With `TestAnOldDiskBringsBackNoMisdatedChange` went the demand that an entry with dates hide a change of the future, and [bug 2280](bug-2280-an-upgrade-uncovers-an-erased-value.md) came in.

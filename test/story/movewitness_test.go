@@ -11,15 +11,16 @@ import (
 // The write's own witness knows only of the shelf that took the object.
 func TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver(t *testing.T) {
 	for _, region := range []string{"osaka", "tokyo", "seoul"} {
-		t.Run(region, func(t *testing.T) {
-			story.Run(t, func(s *story.Stage) {
-				d := doom(s)
-				story.Intercept(s, reportsOn(d.id))
-				s.MustPut(d.follower(region).Name, d.key, "1")
-				d.restore()
-				d.expectStopped()
-			}, story.Pull)
-		})
+		play := func(s *story.Stage) {
+			s.HideCopies()
+			d := doom(s)
+			story.Intercept(s, reportsOn(d.id))
+			s.MustPut(d.follower(region).Name, d.key, "1")
+			d.restore()
+			d.expectStopped()
+		}
+		t.Run(region, func(t *testing.T) { story.Run(t, play, story.Pull) })
+		t.Run(region+", before logs have marks", func(t *testing.T) { story.RunAt(t, wire.LoggedMarksSince-1, play, story.Pull) })
 	}
 }
 
@@ -39,6 +40,9 @@ func TestAParcelWaitsForNoWitnessAndItsGiverStillStops(t *testing.T) {
 				s.Await("the parcel", parcels.Any)
 				if waited := s.Now() - began; waited > 300*time.Millisecond {
 					t.Errorf("it has left after %v", waited)
+				}
+				if region == "osaka" && !parcels.Seen[0].Message.Parcel.Express {
+					t.Error("it did not go by express")
 				}
 				s.Finish(write)
 				d.restore()
