@@ -42,6 +42,38 @@ In those, handshakes got a third of what reading did. The next runs also varied 
 
 A larger share only costs work, and a shorter slice gives shorter waits. So it is 10 ms and 15%, in equal parts.
 
+## Beside 86c36ac3
+Commit 8611c181, which has other changes too, side by side with 86c36ac3 on an idle machine. TLS and JWTs; a cell has a figure for each run. Only the first run at 2 times had its history checked, and it held.
+The capacities were given, 5,000 for one core and 17,000 for three, and proved low, by a third on one core. The generator ran out of connections, so it sent only 1.6 times the capacity when asked for 2, 2.1 for 5, and 3.2 for 10.
+
+| | | Served, % | Checkouts, % | Their p99, s | Normal after, s |
+|---|---|---|---|---|---|
+| 2 times, a core each | door | 107, 99, 118 | 151, 139, 157 | 1.1, 1.4, 1.1 | 13, 15, 13 |
+| | gate | 120, 122, 126 | 129, 128, 137 | 0.8, 0.7, 0.8 | 8, 6, 6 |
+| 5 times, one core for all | door | 34, 47, 32 | 30, 52, 27 | 3.2, 2.6, 3.4 | never |
+| | gate | 97, 101, 96 | 107, 111, 103 | 1.0, 1.1, 1.2 | never |
+| 10 times, one core for all | door; gate | 23; 116 | 22; 122 | 2.8; 2.0 | never |
+| 2 times, one core for all | door; gate | 149; 167 | 166; 179 | 1.2; 0.8 | 2; 3 |
+| the same, callers ignore their turns | door; gate | 105; 165 | 142; 168 | 1.6; 0.9 | 12; 3 |
+| 2 times of 7,000, a service token | door; gate | 91; 133 | 147; 146 | 2.4; 1.2 | 8; 7 |
+| a kill at 90% of 15,000 | door; gate | 70; 80 | 77; 81 | 1.2; 1.0 | 15; 7 |
+| a slow region | door; gate | 89; 89 | 89; 89 | 0.6; 0.6 | 0; 0 |
+
+"Never" is within 20 s: the generator was still sending what it had held back. Of the surges, one of the gate's at 2 times had an election, and one of the door's at 5.
+At 9,000 a second on three cores, both used 1.95 cores, and the p99 of checkouts was 0.21 s with the gate and 0.28 with the door.
+
+**On four cores the gate serves fewer operations, and more checkouts.** One proxy was offered 40,000 a second by a simpler client, whose p99 includes handshakes.
+
+| | Operations a second | Checkouts | p99, s | An operator's command, s |
+|---|---|---|---|---|
+| door | 21,059; 18,058; 18,847 | 2,107; 1,812; 1,870 | 2.2; 3.2; 3.0 | 0.3; 0.3; 0.4 |
+| gate | 12,436; 13,397; 12,097 | 2,471; 2,724; 2,301 | 1.9; 1.6; 1.8 | 0.1; 0.1; 0.1 |
+
+Two causes are likely, and were not told apart. The door gave new JWTs no priority, and so served many cheap reads. And a slice and a round take turns, so further cores wait for the core's thread.
+
+**`busy-day` with 40 proxies and their generator on 16 cores collapses with either:** 36 to 104 answers a second after the rush, and 28 to 65 elections in a phase. The gate's run ended with one violation, whose text was not kept, though no history was checked.
+In a smaller run on a crowded machine, the generator took half of the cores, and each proxy about 0.17 of one. Its rounds filled over half of the time, and it made three times as many resends as it answered requests. So the time goes behind the gate. That is not traced further.
+
 ## What a refusal costs
 The guess was 12 µs, from a floor of 5 for a bare loop whose clients never sleep. With TLS and 5,000 to 12,000 connections, profiles show **29 to 36 µs**, beside about 210 for an operation with a new JWT.
 
@@ -64,11 +96,14 @@ One parser cannot disagree with itself, and one `allowForCopies` decides `refuse
 - **Turns for each line, at that line's pace.** Normal priority is slow in a rush, so its turns soon lay beyond a client's patience: 756 to 27,709 operations were never answered at 2 times. The door's turns were kept.
 - **Half of the time for high priority.** On the timed simulator the p99 of checkouts was 1.3 to 1.8 s, and 0.7 to 0.8 s with two thirds. More checkouts leave room for fewer operations in all.
 - **Hurrying the core only once the poll's alarm had rung.** It could by then be asleep for its gap, with requests waiting. That was read in the code, after a full proxy had been seen to idle.
+- **Letting the chores save up only one slice.** With rounds of over 70 ms they then got less than their share. That showed once the simulator charged a refusal its measured 29 µs: checkouts were left unread and refused, with a p99 of 1.97 s.
+  Saving up for a longer round gave 1.25 s, and so did starting a buyer who is found late. Both together gave 0.77 s. The tables above are from before that change.
 - **Handshakes within the share on four cores.** An operator's command took 8 to 9 s, and 0.3 s with the door. Clerks now let them through.
 
 ## Next steps
 1. **Several requests on one connection.** Only that lowers the kernel's half, and it ends the storm of handshakes: a client with a pool opens a connection for each request that waits, and those then time out in the lobby after 10 s.
 2. **A port for operators.** A new connection from a crowd's own address waits behind that crowd.
-3. **An epoll set for clients,** which would save about 3 µs, and bring the rest of noticing within the bound.
-4. **The throttles and the lobby stay.** They bound strangers on a proxy that is idle, and the memory of handshakes, which the gate does not. Unusual requests are parsed within their share, and only then pass the gate.
+3. **Slices that overlap rounds** on a machine with several cores, and a trace of `busy-day` on too few.
+4. **An epoll set for clients,** which would save about 3 µs, and bring the rest of noticing within the bound.
+5. **The throttles and the lobby stay.** They bound strangers on a proxy that is idle, and the memory of handshakes, which the gate does not. Unusual requests are parsed within their share, and only then pass the gate.
    Bugs [1301](bug-1301-copied-hellos-shut-newcomers-out.md) and [1302](bug-1302-a-first-request-overruns-its-timeout.md) are bounds of any proxy that cannot read all, and stay open.

@@ -18,7 +18,7 @@ import (
 const requestTimeout = 10 * time.Second
 
 // What the gate's steps cost. Reading is a part of httpCost too.
-const readCost, refusalCost = 6 * us, 9 * us
+const readCost, refusalCost = 13 * us, 16 * us
 
 // gatekeeper stands in for the API's, with the same gate. Its alarm waits behind all that the shell has
 // yet to read, and a poll ends when the next round begins after that.

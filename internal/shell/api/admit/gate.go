@@ -17,6 +17,8 @@ const (
 	choreShare = 0.15
 	// GatePatience is the longest that a request waits to start. It leaves time for an answer before its client sends a copy.
 	GatePatience = admission.Patience / 2
+	// mostCredit is what the chores can save up. They thus get their share even if a poll lasts as long as anybody may wait.
+	mostCredit = time.Duration(choreShare * float64(GatePatience))
 )
 
 // Task is what a step does. All but Start are chores.
@@ -111,7 +113,7 @@ func (g *Gate[T]) Add(task Task, visitor T, now time.Duration) {
 
 // Next is the step to take now, if there is any. Charge must follow.
 func (g *Gate[T]) Next(now time.Duration) (step Step[T], found bool) {
-	g.credit = min(g.credit+time.Duration(choreShare*float64(now-g.creditedAt)), Slice)
+	g.credit = min(g.credit+time.Duration(choreShare*float64(now-g.creditedAt)), mostCredit)
 	g.creditedAt = now
 	g.expire(now)
 	if g.credit > 0 {
@@ -205,7 +207,9 @@ func (g *Gate[T]) Enters(read *Step[T], now time.Duration) bool {
 
 // TurnsAway reports whether a request that a step has read is to be refused in that step, which is cheapest. If not, it is to Wait.
 func (g *Gate[T]) TurnsAway(read *Step[T], claim Claim, now time.Duration) (retryAfter time.Duration, refused bool) {
-	if !isStale(read.Since, now) && g.lines[g.lineOf(claim)].hasPlaceFor(claim.Caller) {
+	// A buyer who has been found among the unread is worth a start for as long as her client sends no copy.
+	inTime := !isStale(read.Since, now) || claim.Priority == object.High && now-read.Since < admission.Patience-shortWait
+	if inTime && g.lines[g.lineOf(claim)].hasPlaceFor(claim.Caller) {
 		return 0, false
 	}
 	return g.refuse(claim, now), true
@@ -219,8 +223,12 @@ func (g *Gate[T]) Wait(read *Step[T], claim Claim, patience, now time.Duration) 
 	if g.deadlines == nil {
 		g.deadlines = orderedBy(func(t *ticket[T]) int64 { return int64(t.deadline) })
 	}
+	deadline := read.Since + patience
+	if isStale(read.Since, now) {
+		deadline = now + min(patience, shortWait)
+	}
 	g.tickets++
-	t := &ticket[T]{visitor: read.Visitor, claim: claim, serial: g.tickets, since: read.Since, deadline: read.Since + patience, line: g.lineOf(claim)}
+	t := &ticket[T]{visitor: read.Visitor, claim: claim, serial: g.tickets, since: read.Since, deadline: deadline, line: g.lineOf(claim)}
 	g.lines[t.line].add(t, now)
 	g.deadlines.Set(t)
 }

@@ -362,6 +362,20 @@ func TestAStallOfABusyProxyRefusesNobody(t *testing.T) {
 	}
 }
 
+func TestABuyerWhoWasLongUnreadStartsUnlessSheHasSentACopy(t *testing.T) {
+	for unread, starts := range map[time.Duration]bool{GatePatience: true, 2 * GatePatience: false} {
+		m, browsing := newModel(t), &stream{claim: browsers, work: usualWork}
+		for range 100 {
+			m.arrive(browsing)
+		}
+		buyer := m.arrive(&stream{claim: buyers, work: usualWork})
+		m.now += unread
+		if m.play(time.Second); buyer.started != starts || browsing.refused() == 0 {
+			t.Errorf("after %v, that she starts is %v, and %d others are refused", unread, buyer.started, browsing.refused())
+		}
+	}
+}
+
 func TestAStallOfAnIdleProxyRefusesNobody(t *testing.T) {
 	m, s := newModel(t), &stream{claim: shoppers, work: usualWork}
 	for range 3 {

@@ -216,8 +216,8 @@ func TestAGateIsCrowdedOnlyIfManyWait(t *testing.T) {
 func TestAProxyThatIsShortOfTimeRationsHandshakes(t *testing.T) {
 	inForecourt(t, func(t *testing.T, f *forecourt) {
 		const cores, length = 0.5, 2 * time.Second
-		f.arrive(perSlice) // and no poll ends
-		f.ration = cores
+		f.arrive(perSlice)                                         // and no poll ends
+		f.ration, f.keeper.gate.creditedAt = cores, f.keeper.now() // with nothing saved up
 		lobby, began := newLobby(100_000), time.Now()
 		var spent time.Duration
 		for ; time.Since(began) < length; spent += HandshakeCost {
