@@ -22,4 +22,4 @@ The verdict is the original one, with no second chance. `TestScripts` repeats a 
 
 **Options.** Accepting either answer would let the test pass without its case.
 
-**Test.** `test/operators/id_runs_twice.py`. The product is unchanged.
+**Test.** `test/operators/id_runs_twice.py 70` passed 12 of 12 runs, four at a time on four shared cores, and fails without the check of epochs. The product is unchanged.
