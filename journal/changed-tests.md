@@ -751,3 +751,22 @@ These three have not yet been judged by somebody else.
 | `TestASurgeIsRefusedBeforeItHasProvedToBeARush` | A user can tell, by about 0.1 s |
 | `TestAWindowsRefusalSlowsTheDoorsTurns` | Only by `Retry-After`, when the gate and a window refuse together. Nothing tests that now |
 | `TestAnUnverifiedTokenTakesNobodysTurn` | Looser, and no harm was seen. Beside 4,000 connections that called a procedure of high priority without a valid token, no write of a small service got 429, and none took over 0.2 s. Beside 5,000 with a token, none took over 0.5 s |
+
+## The tests that stopped depending on the machine's speed, judged by somebody else
+These verdicts come from reading the changes, unless they name a breakage that was tried.
+
+| Test | Verdict |
+|---|---|
+| The originals that bd546c73 gave the tag `quiet`, and the network's limit of 10 s | Their limits are unchanged. Only `.ci/deep` runs them now |
+| Four tests of `lab/watchers/exit_test.go`, five of `client/watch_test.go` | As strict: the same times and demands, on a fake clock. Two no longer skip under `-short`. They no longer cross a socket, which the end-to-end tests do |
+| Python's test of the lease | **Looser.** It passed with a lease that lasts ten times too long, and with a watch that waits ten times its lease. `test_lease.py` now demands both lengths exactly, and fails for each |
+| `TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout` | As strict. The core must still get 150 ms less than the timeout. A minute is just the most that a request may ask for, so no cap hides a fault |
+| `id_runs_twice.py`, without [bug 1750](bug-1750-a-staged-loss-did-not-always-happen.md)'s retry | Stricter: the same verdict with no second chance, and the recovery must exit with 0 |
+| `leave_on_kubernetes.py`, `old_machines_return.py` | Stricter on safety: all 300 writes must succeed, and the members' IDs are compared. Each last read may now be repeated for 20 s, so a brief refusal passes. A missing object does not |
+| `undialable_proxy.py` | Looser in time only. Each worker has 60 s for five more calls, where it needed one in the last 3 s. The demand on repairs is the same |
+| `dead_name_server.py`, `network_faults.py`, `remove_stranded_voter.py`, `slow_rebuild.py`, `memory_at_start.py` | As strict. Their verdicts' limits stand, and their steps wait for what they had assumed |
+| Four end-to-end tests of recoveries, repeats and revocations | As strict. A revoked token that is honoured now fails the test at any try, and not only after 15 s |
+| `TestNoProxyGoesByAnAtlasFromBeforeAConfirmedRevocation` | Stricter: it only gains a case |
+| `make test` without `test/long.txt` and one test of the client | The gate still runs them, which `TestCIRunsEveryTest` checks by name. The check of `make test-all` now also forbids `-skip` |
+| The audit's excuse for BRIEF-6 | Sound. It covers one wait in one scenario, and a wrong answer there breaks other rows |
+| Its excuse for CLOCK-1 | **Too wide.** `clock-step` also put a call that was told a wrong time under that row, so a wrong answer would have been excused. That now breaks PROC-7 |
