@@ -18,8 +18,9 @@ const (
 	Await    Verb = "await" // until it is ready, or fail after some seconds
 	Kill     Verb = "kill"
 	Wipe     Verb = "wipe"
-	Copy     Verb = "copy" // its disk, for RollBack
+	Copy     Verb = "copy" // its disk, for RollBack and Restore
 	RollBack Verb = "roll back"
+	Restore  Verb = "restore"
 	Pause    Verb = "pause"
 	Resume   Verb = "resume"
 	Isolate  Verb = "isolate"
@@ -51,7 +52,7 @@ func (h *Host) Do(order Order, _ *None) error {
 	p.orders.Lock()
 	defer p.orders.Unlock()
 	switch order.Verb {
-	case Kill, Wipe, RollBack:
+	case Kill, Wipe, RollBack, Restore:
 		h.nextLife(p)
 		fallthrough
 	case Pause, Leave:
@@ -72,6 +73,8 @@ func (h *Host) do(ctx context.Context, p *proxy, order Order) error {
 		return p.CopyData()
 	case RollBack:
 		return p.RollBack()
+	case Restore:
+		return p.RestoreFiles()
 	case Pause:
 		p.Pause()
 	case Resume:

@@ -42,7 +42,7 @@ func NewPlayer(f *fleet.Fleet, layout *workload.Layout, say func(format string, 
 // Prepare copies the members' disks, if any fault will need an old one: whose it
 // will be is known only then. It freezes one proxy at a time.
 func (p *Player) Prepare(ctx context.Context, members ...*fleet.Member) error {
-	if !slices.ContainsFunc(p.faults, func(f workload.Timed) bool { return f.Do == workload.Rollback }) {
+	if !slices.ContainsFunc(p.faults, workload.Timed.NeedsOldDisk) {
 		return nil
 	}
 	for _, m := range members {
@@ -100,6 +100,7 @@ var verbs = map[workload.Action]struct{ do, undo agent.Verb }{
 	workload.Kill:     {agent.Kill, agent.Start},
 	workload.Wipe:     {agent.Wipe, agent.Start},
 	workload.Rollback: {agent.RollBack, agent.Start},
+	workload.Restore:  {agent.Restore, agent.Start},
 	workload.Pause:    {agent.Pause, agent.Resume},
 	workload.Isolate:  {agent.Isolate, agent.Heal},
 	workload.Slow:     {agent.Slow, agent.Slow},

@@ -63,7 +63,7 @@ func (r Run) markEvents(p *plot) {
 func hasSale(p *report.Phase) bool { return p.Classes["sale_checkout"].Count > 0 }
 
 var deeds = map[string]string{
-	"kill": "killed", "wipe": "wiped", "rollback": "given an old disk", "pause": "paused", "isolate": "cut off",
+	"kill": "killed", "wipe": "wiped", "rollback": "given an old disk", "restore": "given old files", "pause": "paused", "isolate": "cut off",
 	"slow": "slowed", "stutter": "stuttering", "leave": "leaving", "join": "joining",
 }
 

@@ -244,7 +244,7 @@ func (f *Fleet) Do(ctx context.Context, order agent.Order, members ...*Member) e
 	for _, m := range members {
 		f.mu.Lock()
 		switch order.Verb {
-		case agent.Kill, agent.Wipe, agent.RollBack, agent.Leave:
+		case agent.Kill, agent.Wipe, agent.RollBack, agent.Restore, agent.Leave:
 			m.stopped = true
 		case agent.Start:
 			m.stopped = false

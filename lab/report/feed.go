@@ -7,6 +7,8 @@ type Feed struct {
 	LagP50Ms Figure `json:"lag_p50_ms"`
 	LagP99Ms Figure `json:"lag_p99_ms"`
 	LagMaxMs Figure `json:"lag_max_ms"`
+	// Checked counts the changes that were checked against the history. It includes those that came after the play.
+	Checked int `json:"checked,omitempty"`
 	// RereadPerS is how fast one consumer has read them all again.
 	RereadPerS int `json:"reread_per_s"`
 	// Rows counts those of the table in PostgreSQL, and Kills how often its follower was killed.

@@ -19,13 +19,13 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/shell/backup"
 	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
-	"github.com/halden-market/fletch/internal/shell/follow"
+	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/report"
 )
 
 // Feed asks for a change feed of all keys, from just before the play.
 type Feed struct {
-	// Consumer has the runner read it, and report the lag.
+	// Consumer has the runner read it, report the lag, and check its changes against the history.
 	Consumer bool
 	// Postgres is the URL of a database. Program, which is fletch, follows the feed
 	// into a table there and is killed at random. In the end that table must equal a backup.
@@ -51,6 +51,7 @@ func (c *runner) startFeed(ctx context.Context) (stop func(), err error) {
 	playing, cancel := context.WithCancel(ctx)
 	var consumers sync.WaitGroup
 	if c.Feed.Consumer {
+		c.consumer = &consumer{origin: c.origin, feed: history.Feed{Began: time.Since(c.origin)}}
 		consumers.Go(func() { c.fail(c.measureLag(playing, admin)) })
 	}
 	if c.Feed.Postgres != "" {
@@ -79,38 +80,6 @@ func (c *runner) rereadFeed(ctx context.Context, admin *client.Client) error {
 	c.report.Feed.RereadPerS = int(float64(changes) / time.Since(began).Seconds())
 	c.display.say("one consumer read them again at %d a second", c.report.Feed.RereadPerS)
 	return nil
-}
-
-// lagMeter is a follow.Destination that keeps only how long after its operation ran each change has come.
-type lagMeter struct {
-	cursor string
-	lags   []time.Duration
-}
-
-func (m *lagMeter) Resume(context.Context) (string, error) { return m.cursor, nil }
-func (m *lagMeter) Close() error                           { return nil }
-
-func (m *lagMeter) Keep(_ context.Context, step follow.Step) error {
-	now := time.Now()
-	for i := range step.Changes {
-		m.lags = append(m.lags, now.Sub(step.Changes[i].At))
-	}
-	m.cursor = step.Cursor
-	return nil
-}
-
-func (c *runner) measureLag(ctx context.Context, admin *client.Client) error {
-	meter := &lagMeter{}
-	follower := follow.Follower{Cluster: admin, Feed: feedName, To: meter, OnGap: follow.Stop, Note: c.display.say}
-	follower.Read.From = client.FromOldest
-	err := follower.Run(ctx)
-	if r, count := c.report.Feed, len(meter.lags); count > 0 {
-		slices.Sort(meter.lags)
-		r.Changes = count
-		r.LagP50Ms, r.LagP99Ms, r.LagMaxMs = report.Ms(meter.lags[count/2]), report.Ms(meter.lags[count*99/100]), report.Ms(meter.lags[count-1])
-		c.display.say("the feed had %d changes, whose lag was %v ms at p50, %v at p99 and %v at most", count, r.LagP50Ms, r.LagP99Ms, r.LagMaxMs)
-	}
-	return err
 }
 
 // follow runs a follower, which the context kills. A gap ends it too, since no fault of a workload may cause one.

@@ -78,6 +78,7 @@ type runner struct {
 	faults     *fault.Player
 	generators []*generator
 	backup     *takenBackup // nil unless there is one to check
+	consumer   *consumer    // likewise
 	baseline   bool         // see agent.Created
 	// abort ends the run early. It is nil once the first phase has begun.
 	abort context.CancelCauseFunc
@@ -126,6 +127,7 @@ func (c *runner) useProxies(ctx context.Context) error {
 	c.play(ctx)
 	stopFeed()
 	c.readBack(ctx)
+	c.fail(c.drainFeed(ctx))
 	c.fail(c.checkTable(ctx))
 	return nil
 }

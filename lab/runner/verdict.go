@@ -154,8 +154,9 @@ func (c *runner) check() error {
 	if err != nil {
 		return fmt.Errorf("the history could not be checked: %w", err)
 	}
-	merged := history.Merge(append(parts, c.backupReads(options))...)
+	merged := history.Merge(append(parts, c.backupReads(options), c.feedReads(options))...)
 	c.checkBackup(merged)
+	c.checkFeed(merged)
 	followups.Audit(merged, &c.report)
 	verdict := invariants.AuditHistory(merged)
 	c.report.CheckedOps = verdict.Checked

@@ -146,7 +146,7 @@ func (f *fault) hit(n *member) {
 	case workload.Wipe:
 		f.stop(n)
 		f.wipe(n)
-	case workload.Rollback:
+	case workload.Rollback, workload.Restore:
 		f.stop(n)
 		n.identity = n.backup
 		n.identity.disk = n.backupDisk.clone()
@@ -183,7 +183,7 @@ func (f *fault) undo() {
 
 func (f *fault) heal(n *member) {
 	switch f.Do {
-	case workload.Kill, workload.Wipe, workload.Rollback:
+	case workload.Kill, workload.Wipe, workload.Rollback, workload.Restore:
 		f.start(n)
 	case workload.Pause:
 		n.pauses--

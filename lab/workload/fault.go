@@ -27,7 +27,8 @@ type Action string
 const (
 	Kill     Action = "kill"
 	Wipe     Action = "wipe"     // comes back with an empty disk
-	Rollback Action = "rollback" // comes back with an old one
+	Rollback Action = "rollback" // comes back with an old one, as from a snapshot of the whole disk
+	Restore  Action = "restore"  // comes back with copies of its old files, which it can tell
 	Pause    Action = "pause"
 	Isolate  Action = "isolate" // as a group, from other proxies
 	Slow     Action = "slow"    // adds Ms to all that it sends to proxies
@@ -41,8 +42,8 @@ const StutterPeriod = 100 * time.Millisecond
 
 func (f Fault) check() error {
 	switch {
-	case !slices.Contains([]Action{Kill, Wipe, Rollback, Pause, Isolate, Slow, Stutter, Leave, Join}, f.Do):
-		return fmt.Errorf("cannot do %q: try kill, wipe, rollback, pause, isolate, slow, stutter, leave or join", f.Do)
+	case !slices.Contains([]Action{Kill, Wipe, Rollback, Restore, Pause, Isolate, Slow, Stutter, Leave, Join}, f.Do):
+		return fmt.Errorf("cannot do %q: try kill, wipe, rollback, restore, pause, isolate, slow, stutter, leave or join", f.Do)
 	case f.At < 0 || f.For != nil && *f.For < 0:
 		return errors.New("times cannot be negative")
 	case f.Do == Slow && f.Ms <= 0:
@@ -53,6 +54,9 @@ func (f Fault) check() error {
 	_, err := f.Target.Parse()
 	return err
 }
+
+// NeedsOldDisk reports whether its target's disk must have been copied.
+func (f Fault) NeedsOldDisk() bool { return f.Do == Rollback || f.Do == Restore }
 
 // Delay is Ms as a duration.
 func (f Fault) Delay() time.Duration { return seconds(f.Ms / 1000) }

@@ -158,7 +158,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.IntVar(&f.profile.Phase, "profile-phase", 0, "the phase to profile, from 1 (default the last)")
 	set.DurationVar(&f.backupAt, "backup-at", 0, "take a backup so long into the play, and check it against the history and the books")
 	set.StringVar(&f.restoreInto, "restore-into", "", "restore that backup into a cluster of this `shape`, like 3x2, on the runner's machine")
-	set.BoolVar(&f.feed.Consumer, "feed", false, "read a change feed of all keys during the play, and report its lag")
+	set.BoolVar(&f.feed.Consumer, "feed", false, "read a change feed of all keys during the play, report its lag, and check it against the history")
 	set.StringVar(&f.feed.Postgres, "feed-to", "", "follow such a feed into the empty PostgreSQL database at this `URL`, kill the follower at random, and compare its table with a backup; needs --fletch, --shop plain and no --tls")
 	set.DurationVar(&f.waitLimit, "wait-limit", 5*time.Minute, "how long to wait for machines to appear, and for the cluster to settle")
 	set.StringVar(&f.agent.Binary, "fletch", "", "the fletch `program` (default the one beside this program, or in PATH)")
