@@ -716,12 +716,13 @@ A reader who did not write them found these as strict, but for one loss. With `T
 | `TestAnErasedKeyIsInNoProxysMemory` | It joins the expected failure of bug 1300 and the test of a rolling restart. The command has more time, since it now includes the restarts |
 | `TestOldValuesLeaveEveryDiskByThemselves`, and the audit's `erasure` | `--erase-within 1m` is now refused, so they give 91s. Their limits are the same |
 
-These three have not yet been judged by somebody else.
+These have not yet been judged by somebody else.
 
 | Test | Change |
 |---|---|
 | The seeds' handicaps | One begins only after a dead proxy's last late report: [bug 2281](bug-2281-a-handicap-met-the-storms-last-fault.md). Its limits are the same |
 | The seeds' check of full memory | It knows a value's size across calls that change only its digits: [bug 2282](bug-2282-a-shrinking-put-after-a-call.md) |
+| Upgrades without faults | The operator confirms their reboots, as she does amid faults: [bug 2283](bug-2283-nobody-confirmed-an-upgrades-reboots.md) |
 | `TestAnErasureOfAnEarlierReleaseKeepsToItsDates` | It looks once its dates have come, since those of the future are hidden again |
 
 ## The gate, in place of the door

@@ -60,3 +60,13 @@ func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
 		t.Fatalf("the story needs a cluster that settles late, and not after %v", c.now-died)
 	}
 }
+
+// Bug 2283.
+func TestAnUpgradeWithoutFaultsHasItsRebootsConfirmed(t *testing.T) {
+	t.Parallel()
+	plan := Draw(3)
+	plan.Faults, plan.First, plan.Upgrade = nil, "", true
+	if result := Run(plan); result.Err != nil {
+		t.Error(result.Err)
+	}
+}

@@ -111,6 +111,9 @@ func (u *upgrade) start() {
 	if u.plan.Upgrade {
 		u.roll()
 		u.press()
+		if len(u.plan.Faults) == 0 { // so no other operator attends to her reboots
+			u.confirmForTheLost()
+		}
 	}
 }
 
