@@ -195,6 +195,9 @@ func (s *Handlers) RestoreObjects(x *Request) *problem.Problem {
 		if err != nil {
 			return problem.Invalid.Because("line %d: %.300v", len(objects)+1, err)
 		}
+		for _, f := range o.FollowUps {
+			f.ByUser = f.ByUser && s.backend.Atlas().Format.InUse >= object.ByUserSince
+		}
 		objects = append(objects, o.Restored)
 	}
 	if len(objects) == 0 {

@@ -32,7 +32,7 @@ func TestACallForZeroSecondsLaterIsStillOneAfterARestore(t *testing.T) {
 func TestALineKeepsEveryFieldOfAFollowUp(t *testing.T) {
 	followUps := []*object.FollowUp{{
 		ID: object.NewOpID(1000, 1, 2), Call: &object.Call{Module: "shop", Function: "expire", Args: []byte("1")},
-		Keys: []object.Key{"a", "b"}, Writes: 1, Caller: 9, Allowance: 8, Prompt: true, Region: "seoul",
+		Keys: []object.Key{"a", "b"}, Writes: 1, Caller: 9, ByUser: true, Allowance: 8, Prompt: true, Region: "seoul",
 		Progress: object.Progress{Tries: 2, RetryAt: 8, Error: "oops", Failed: true, Asked: 30},
 	}, {
 		ID: object.NewOpID(1000, 3, 4), Message: &object.Message{Endpoint: "bank", Value: []byte("5")},
