@@ -66,6 +66,37 @@ The search for the capacity then allowed checkouts 512 ms, and found none for th
 
 The machine's host took much time in the first pair. The generators were late in all but the baskets. Behind the door, faults at 90% ended worse than before.
 
+The same again with the gate, on another such machine:
+
+| | | Served | Admitted checkouts, p99 | Normal after | Never answered, thousands |
+|---|---|---|---|---|---|
+| Baskets | 86c36ac3 | 34, 101, 81% | 5.1, 2.5, 3.1 s | over 20, 6, 9 s | 32, 0, 0.1 |
+| | gate and windows | 73, 77, 64% | 2.0, 1.9, 2.0 s | 10, 10, 18 s | 0, 0, 0.1 |
+| The cut | 86c36ac3 | 23, 67, 53% | 2.8, 1.5, 1.5 s | over 20 s | 104, 59, 57 |
+| | gate and windows | 62, 58, 60% | 1.0, 1.0, 1.3 s | over 20 s | 1.6, 0.1, 12 |
+
+So the baskets' waits are shorter in every pair, but their throughput varies more between runs than between programs. The cut does not recover in time. Its "90%" is of the last step of 5 s that held, which a longer run may not.
+
+## `busy-day` on too few cores still collapses
+Forty proxies and the generators shared 16 cores, without TLS, in three runs each. We stopped the runs before their histories had been checked.
+
+| | 86c36ac3 | Gate and windows |
+|---|---|---|
+| Cores of the proxies, and of the generators, at 7,000 a second | 11.6; 2.1 | 11.5; 2.2 |
+| The same during the faults, at 22,000 | 6.4 to 6.7; 8.6 to 8.9 | 7.2 to 7.5; 7.6 to 7.9 |
+| Answers a second then, sampled every 5 s | 3 to 510 | 250 to 3,500 |
+| And in the last phase, of 7,000 | 160 to 900 | 1,300 to 6,200 |
+
+In the collapse the generators take half of the cores, so the proxies have fewer than they used at a third of the load. That does not excuse them: seven cores spend about 7 ms on each answer.
+Fifteen proxies on five cores collapse alike, with no fault, and refuse the request for a profile. Where their time goes is **not traced**.
+We suspect that each proxy has a fifth of a core, so that rounds take hundreds of milliseconds, and that neither gate nor window can shorten a wait for the processor.
+
+## Next
+1. Trace that bed with the generators on cores of their own, and a profile that is taken from outside.
+2. Find why busy objects go round among the centre's neighbours under baskets. It decides their throughput.
+3. Tell an origin of a loss between two other proxies, which now costs 2 s.
+4. Take the capacity from a steady run, and measure one block and baskets against that.
+
 ## The doubtful loops
 Each was turned off alone in the timed simulator, on 15 proxies with one hot block, and with the gate.
 
