@@ -88,11 +88,12 @@ Forty proxies and the generators shared 16 cores, without TLS, in three runs eac
 | And in the last phase, of 7,000 | 160 to 900 | 1,300 to 6,200 |
 
 In the collapse the generators take half of the cores, so the proxies have fewer than they used at a third of the load. That does not excuse them: seven cores spend about 7 ms on each answer.
-Fifteen proxies on five cores collapse alike, with no fault, and refuse the request for a profile. Where their time goes is **not traced**.
-We suspect that each proxy has a fifth of a core, so that rounds take hundreds of milliseconds, and that neither gate nor window can shorten a wait for the processor.
+Fifteen proxies on five cores collapse alike, with no fault, and refuse the request for a profile. Where real proxies' time goes is **not traced**.
+The timed simulator charges nothing for generators. With that small bed, three proxies to a core and cores 4 times slower, it answers 2,300 of 8,800 a second, and refuses 17,000 attempts.
+Clients' requests take 63% of the time there, and rounds under 100 ms. We suspect that many pass the gate and are then refused at a window, which costs a whole start and escapes the gate's bound on refusals.
 
 ## Next
-1. Trace that bed with the generators on cores of their own, and a profile that is taken from outside.
+1. Trace that bed with the generators on cores of their own, and a profile that is taken from outside. If windows do most of the refusing, let the gate know which are shut.
 2. Find why busy objects go round among the centre's neighbours under baskets. It decides their throughput.
 3. Tell an origin of a loss between two other proxies, which now costs 2 s.
 4. Take the capacity from a steady run, and measure one block and baskets against that.
