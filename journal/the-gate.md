@@ -60,6 +60,8 @@ The capacities were given, 5,000 for one core and 17,000 for three, and proved l
 | a slow region | door; gate | 89; 89 | 89; 89 | 0.6; 0.6 | 0; 0 |
 
 "Never" is within 20 s: the generator was still sending what it had held back. Of the surges, one of the gate's at 2 times had an election, and one of the door's at 5.
+Commit b825fafd ran on a slower host. At 2 times it served 96 and 97% beside the door's 91%, with 105 and 108% of the checkouts beside 118%. Waits were normal after 14 and 15 s, and never with the door.
+At 5 times it served 61%, with a p99 of 3.7 s, and no run of the door beside it. So its change to the chores' share is not shown to be harmless there.
 At 9,000 a second on three cores, both used 1.95 cores, and the p99 of checkouts was 0.21 s with the gate and 0.28 with the door.
 
 **On four cores the gate serves fewer operations, and more checkouts.** One proxy was offered 40,000 a second by a simpler client, whose p99 includes handshakes.
@@ -69,7 +71,8 @@ At 9,000 a second on three cores, both used 1.95 cores, and the p99 of checkouts
 | door | 21,059; 18,058; 18,847 | 2,107; 1,812; 1,870 | 2.2; 3.2; 3.0 | 0.3; 0.3; 0.4 |
 | gate | 12,436; 13,397; 12,097 | 2,471; 2,724; 2,301 | 1.9; 1.6; 1.8 | 0.1; 0.1; 0.1 |
 
-Two causes are likely, and were not told apart. The door gave new JWTs no priority, and so served many cheap reads. And a slice and a round take turns, so further cores wait for the core's thread.
+The cause is not known, and two guesses were wrong. It is not the priorities: with all in one rank the gate served 13,072, and 1,514 checkouts. Nor is it the slice: with 20 and 30 ms it served 13,447 and 12,616.
+In earlier runs at 50,000, it served 15,571 without clerks, 14,955 with one and 13,885 with two, and the door 19,361. Without clerks an operator's command timed out.
 
 **`busy-day` with 40 proxies and their generator on 16 cores collapses with either:** 36 to 104 answers a second after the rush, and 28 to 65 elections in a phase. The gate's run ended with one violation, whose text was not kept, though no history was checked.
 In a smaller run on a crowded machine, the generator took half of the cores, and each proxy about 0.17 of one. Its rounds filled over half of the time, and it made three times as many resends as it answered requests. So the time goes behind the gate. That is not traced further.
@@ -103,7 +106,7 @@ One parser cannot disagree with itself, and one `allowForCopies` decides `refuse
 ## Next steps
 1. **Several requests on one connection.** Only that lowers the kernel's half, and it ends the storm of handshakes: a client with a pool opens a connection for each request that waits, and those then time out in the lobby after 10 s.
 2. **A port for operators.** A new connection from a crowd's own address waits behind that crowd.
-3. **Slices that overlap rounds** on a machine with several cores, and a trace of `busy-day` on too few.
+3. **Find the third that four cores lose,** and trace `busy-day` on too few.
 4. **An epoll set for clients,** which would save about 3 µs, and bring the rest of noticing within the bound.
 5. **The throttles and the lobby stay.** They bound strangers on a proxy that is idle, and the memory of handshakes, which the gate does not. Unusual requests are parsed within their share, and only then pass the gate.
    Bugs [1301](bug-1301-copied-hellos-shut-newcomers-out.md) and [1302](bug-1302-a-first-request-overruns-its-timeout.md) are bounds of any proxy that cannot read all, and stay open.
