@@ -8,9 +8,12 @@ Found by: restores of real proxies with several tools
 
 **Cause.** A write in place that keeps no times leaves the counter as a sync does. Only [the note's](a-copy-knows.md) lost date shows such a tool. But the note had the size and date of its copy, so `rsync` skipped it.
 
-**Fix.** A running proxy gives the note another old date every second. That is one system call, and no sync.
+**A first fix** (16ac517d) gave the note another old date every second, so that `rsync` would not skip it. That left a tool which keeps no times, writes in place and still leaves the note alone,
+such as `cp -r copy/store/. data/store`. We thought that the counter would have to hold the time of its own write, which a stall or a file server's clock could turn against a plain restart.
 
-**What is left.** A tool that keeps no times, writes in place and still leaves the note alone: one that restores only `store`, or compares contents. The guarantees count that as a snapshot.
-To see it, the counter would have to hold the time of its own write. A stall between reading the clock and writing, or a file server's clock, would then make a plain restart pass for a copy. We did not try that.
+**Fix.** No clock is needed. The note's date is a fixed one plus the counter's synced count, in nanoseconds. A counter never falls, so one that is behind the note has been put back.
+It takes one system call in each look at the proxy's state, one at a stop, and no sync: a date that a power cut loses only says less.
 
-**Tests.** `TestACopyIsToldFromItsOriginal`, `TestTheNotesTimeMovesOnAndStaysItsOwn` and `TestARunningProxyKeepsItsNoteApartFromItsCopy`.
+**What is left.** Such a tool, with a copy that was made after the last look, of a proxy that then crashed. A file system with dates in whole seconds shows only what it did before the first fix.
+
+**Tests.** `TestACopyIsToldFromItsOriginal`, `TestANoteThatIsBehindItsCounterShowsNoCopy` and `TestAStoreThatIsWrittenOverInPlaceIsACopy`.

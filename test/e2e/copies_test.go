@@ -10,6 +10,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/shell/provenance"
+	"github.com/halden-market/fletch/internal/shell/raftlog"
 )
 
 // startAllOn kills all proxies, does something to each one's folder, and starts them again.
@@ -91,17 +92,34 @@ func logged(p *dev.Process, text string) error {
 	return err
 }
 
-// Bug 2302. A restore would otherwise skip the note as unchanged.
-func TestARunningProxyKeepsItsNoteApartFromItsCopy(t *testing.T) {
+// Bug 2302. The tool keeps no times, writes over the counter, and leaves the note alone.
+func TestAStoreThatIsWrittenOverInPlaceIsACopy(t *testing.T) {
 	t.Parallel()
+	const key = "seat@osaka"
 	c := start(t, dev.Options{Regions: 3, Proxies: 1})
-	dates := map[int64]bool{}
-	eventually(t, func() error {
-		note, err := os.Stat(filepath.Join(c.Process("osaka-1").Data, provenance.NoteFile))
-		check(t, err)
-		if dates[note.ModTime().Unix()] = true; len(dates) < 3 {
-			return fmt.Errorf("the note has had only the dates %v", dates)
+	inFolder := func(line string) func(*dev.Process) error {
+		return func(p *dev.Process) error {
+			command := exec.CommandContext(t.Context(), "sh", "-c", line)
+			command.Dir = p.Data
+			return command.Run()
 		}
-		return nil
-	})
+	}
+	_, err := c.at("osaka-1").Put(within(t), key, "free")
+	check(t, err)
+	c.startAllOn(t, inFolder(`cp -r store "$PWD.store"`))
+	_, err = c.at("osaka-1").Put(within(t), key, "sold")
+	check(t, err)
+	for _, p := range c.Processes() {
+		copied := raftlog.ReadCounter(p.Data + ".store")
+		eventually(t, func() error {
+			note, err := os.Stat(filepath.Join(p.Data, provenance.NoteFile))
+			check(t, err)
+			if uint64(note.ModTime().Nanosecond()) <= copied {
+				return fmt.Errorf("the note of %s has not passed the copy's count of %d", p.Name, copied)
+			}
+			return nil
+		})
+	}
+	c.startAllOn(t, inFolder(`find store -type f ! -name synced -delete && cp -r "$PWD.store/." store`))
+	c.expectOldDisks(t, key)
 }
