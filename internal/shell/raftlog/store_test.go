@@ -353,3 +353,27 @@ func BenchmarkLog(b *testing.B) {
 	b.ReportMetric(float64(after.Maxrss)/1e3, "most-rss-MB")
 	d.close(b)
 }
+
+// Bug 2360. A count that is too high would make the folder pass for a copy.
+func TestTheCounterIsNotAheadOfItsFileAfterAWriteError(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
+		var broken atomic.Bool
+		mem := vfs.NewCrashableMem()
+		d := start(t, Config{Dir: "/data", FS: errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if broken.Load() && op.Kind == kind && filepath.Base(op.Path) == witnessName {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))})
+		check(t, d.write(entry(1, 10)))
+		if broken.Store(true); d.write(entry(2, 10)) == nil {
+			t.Fatal("the write succeeds")
+		}
+		_ = d.Close() // it has failed
+		w, left, err := openWitness(mem.CrashClone(vfs.CrashCloneCfg{}), "/data")
+		check(t, err)
+		if check(t, w.Close()); d.Counter() != left.record {
+			t.Errorf("the counter is %d, and its file has %d", d.Counter(), left.record)
+		}
+	}
+}

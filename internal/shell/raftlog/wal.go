@@ -84,6 +84,7 @@ func (f *walFile) SyncData() error {
 	}
 	if noted {
 		f.witness.noted.Store(record)
+		f.witness.synced.Store(record)
 	}
 	f.size = max(f.size, f.start+int64(length))
 	f.keepLastBlock()
