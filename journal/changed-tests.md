@@ -716,7 +716,7 @@ A reader who did not write them found these as strict, but for one loss. With `T
 | `TestAnErasedKeyIsInNoProxysMemory` | It joins the expected failure of bug 1300 and the test of a rolling restart. The command has more time, since it now includes the restarts |
 | `TestOldValuesLeaveEveryDiskByThemselves`, and the audit's `erasure` | `--erase-within 1m` is now refused, so they give 91s. Their limits are the same |
 
-These have not yet been judged by somebody else.
+These are judged [below](#the-tests-of-the-windows-and-the-last-changes-judged-by-somebody-else).
 
 | Test | Change |
 |---|---|
@@ -771,3 +771,31 @@ These verdicts come from reading the changes, unless they name a breakage that w
 | `make test` without `test/long.txt` and one test of the client | The gate still runs them, which `TestCIRunsEveryTest` checks by name. The check of `make test-all` now also forbids `-skip` |
 | The audit's excuse for BRIEF-6 | Sound. It covers one wait in one scenario, and a wrong answer there breaks other rows |
 | Its excuse for CLOCK-1 | **Too wide.** `clock-step` also put a call that was told a wrong time under that row, so a wrong answer would have been excused. That now breaks PROC-7 |
+
+## The tests of the windows and the last changes, judged by somebody else
+These verdicts come from reading the changes, unless they name a run.
+
+| Test | Verdict |
+|---|---|
+| The seeds' handicaps, bug 2281 | The simulator's fault: with half of the roll gone, no service is promised. The limits are the same, and a storm still mixes late reports with cuts. A user could meet the cause: a dead proxy's late report counts it as alive for some seconds. That costs only a wait |
+| The seeds' check of full memory, bug 2282 | The checker's fault. A put that shrinks a value is allowed, and must still shrink it by over 20 bytes. A call can never pass for one that shrinks |
+| Upgrades without faults, bug 2283 | The simulator's fault by the changelog, but **the wait is real**. Until version 4, a reboot of most voters at once needs `confirm-disk`, where 86c36ac3 needed nobody. The operator confirms no stale disk. No seed now shows an upgrade without her |
+| The three tests of the retry budget and of silence | Gone with their mechanism. The successor is stricter for 2 s, when nothing may be sent again. After that all are, each within its window. A user can tell: a request that is lost without news waits 2 s and not 0.8 s, as the changelog says |
+| `TestARequestIsNotSentAgainWhileItsHoldersQueueHasGrown` | Looser by design: a request that has waited 2 s is sent again however long the queue. Only the tests of overload show that this does no harm |
+| `TestLossesShrinkAWindowWhileItsHolderAnswersAndIsFull`, `TestARoundDoesAsMuchWorkAsTheLastSpentOnRefusals` | Gone with their mechanisms. A user could tell only by throughput, which the timed tests judge |
+| `TestOnlyRequestsThatNobodyWaitsForAreDropped` | It still demands that an expired request is dropped, and now that an awaited one is not |
+| `TestASilentHolderGetsOnlyProbesButNeverNone` | Stricter: exactly one probe in each period |
+| `TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain`, `TestNewsOfALossHastensRetriesUnlessTheyWaitInAQueue` | The same limits, with the inputs that the windows now take. The second no longer passes through the news of another shelf's leader |
+| `TestAQueueThatIsLongGoneDelaysNoRetry` | As strict: under 2 s where it allowed 3 s, after a shorter queue. It was seen to fail when a window does not forget its queue |
+| `TestOnlySilenceEarnsEarlierAndMoreCopies` | Still exact, and the same for a silent proxy. A user can tell: if only her connection is dead, the copy leaves after 3 s and not 1 s. The changelog says so |
+| `TestOperationsThatWaitTogetherShareTheirProbes` | It counts only the first second, since probes now repeat. It would miss later ones that are not shared |
+| `TestALineKeepsEveryFieldOfAFollowUp` | Stricter by one field. That commit has no test that a restore below version 4 drops the field |
+| The simulator's healed cuts | They report their loss, as the links do. Silent loss is still tried: by lost kinds of message, split groups and ambushes, and by each cut until it heals |
+| Bug 1906 | Its load and limit stand, and it gains a phase. It passed when run. But the simulator changed, and not the product: cores that really are 25 times slower would still make ordinary calls costly, as the limit of 0.3 ms says |
+| Bugs 1907 and 1909 to 1912 | Their tests lost only the marks. Limits and workloads are unchanged |
+| Bug 1352 | It now passes at the measured 29 µs for a refusal, with its limits unchanged, and did so when run. That is the low end of 29 to 36 µs |
+| `TestAProxyThatIsShortOfTimeRationsHandshakes`, and a gate that a test fills | The same limits. The first starts with nothing saved up, so it does not see the burst of up to 64 ms that chores may now save |
+| `TestARecoveryThatIsReviewedRevivesNothingUntilItIsApproved` | As strict. It repeats only a refusal that says to ask again, and fails if that lasts |
+| `TestAnErasureOfAnEarlierReleaseKeepsToItsDates` | The same four demands, two days later. Dates of the future have a test of their own, which demands that more is hidden |
+| `TestAStateThatItsShelfContradictsGoesStale` | Stricter: a version alone after a gap must now stay stale. Each case also checks that a read asks for the value just when the feed is stale |
+| The two tests of the note's moving date | Their successors are stricter: real proxies must stop, and a case that was the bound must now be a copy. They had no failed write, and so missed [bug 2360](bug-2360-a-failed-write-makes-a-copy.md) |
