@@ -97,7 +97,9 @@ func TestOperationsThatWaitTogetherShareTheirProbes(t *testing.T) {
 		if s.probes.Load() != 1 {
 			t.Errorf("their proxy got %d probes in a second", s.probes.Load())
 		}
-		all.Wait()
+		if all.Wait(); s.probes.Load() > 30 { // one a second, for each of three attempts
+			t.Errorf("the proxies got %d probes in 10 s", s.probes.Load())
+		}
 	})
 }
 

@@ -785,10 +785,10 @@ These verdicts come from reading the changes, unless they name a run.
 | `TestLossesShrinkAWindowWhileItsHolderAnswersAndIsFull`, `TestARoundDoesAsMuchWorkAsTheLastSpentOnRefusals` | Gone with their mechanisms. A user could tell only by throughput, which the timed tests judge |
 | `TestOnlyRequestsThatNobodyWaitsForAreDropped` | It still demands that an expired request is dropped, and now that an awaited one is not |
 | `TestASilentHolderGetsOnlyProbesButNeverNone` | Stricter: exactly one probe in each period |
-| `TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain`, `TestNewsOfALossHastensRetriesUnlessTheyWaitInAQueue` | The same limits, with the inputs that the windows now take. The second no longer passes through the news of another shelf's leader |
+| `TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain`, `TestNewsOfALossHastensRetriesUnlessTheyWaitInAQueue` | The same limits, with the inputs that the windows now take. The second had lost the news of another shelf's leader, which `TestNewsOfAnotherShelfsLeaderHastensRetriesToo` now has |
 | `TestAQueueThatIsLongGoneDelaysNoRetry` | As strict: under 2 s where it allowed 3 s, after a shorter queue. It was seen to fail when a window does not forget its queue |
 | `TestOnlySilenceEarnsEarlierAndMoreCopies` | Still exact, and the same for a silent proxy. A user can tell: if only her connection is dead, the copy leaves after 3 s and not 1 s. The changelog says so |
-| `TestOperationsThatWaitTogetherShareTheirProbes` | It counts only the first second, since probes now repeat. It would miss later ones that are not shared |
+| `TestOperationsThatWaitTogetherShareTheirProbes` | **Looser.** It counted only the first second, and would have missed later probes that are not shared. It now also allows only 30 in the 10 s, for its 100 operations |
 | `TestALineKeepsEveryFieldOfAFollowUp` | Stricter by one field. That commit has no test that a restore below version 4 drops the field |
 | The simulator's healed cuts | They report their loss, as the links do. Silent loss is still tried: by lost kinds of message, split groups and ambushes, and by each cut until it heals |
 | Bug 1906 | Its load and limit stand, and it gains a phase. It passed when run. But the simulator changed, and not the product: cores that really are 25 times slower would still make ordinary calls costly, as the limit of 0.3 ms says |

@@ -188,3 +188,14 @@ func TestARequestWithoutAWindowStaysLowAtANewLeader(t *testing.T) {
 		t.Errorf("it was sent as %v", sent)
 	}
 }
+
+func TestNewsOfAnotherShelfsLeaderHastensRetriesToo(t *testing.T) {
+	b := newBurst(1)
+	b.hurry(2)
+	if b.advance(inTransit - 10*time.Millisecond); b.Resends != 0 {
+		t.Fatal("it was sent again, and may be on its way")
+	}
+	if b.advance(10 * time.Millisecond); b.Resends != 1 {
+		t.Errorf("it was sent again %d times", b.Resends)
+	}
+}
