@@ -74,7 +74,7 @@ At 9,000 a second on three cores, both used 1.95 cores, and the p99 of checkouts
 The cause is not known, and two guesses were wrong. It is not the priorities: with all in one rank the gate served 13,072, and 1,514 checkouts. Nor is it the slice: with 20 and 30 ms it served 13,447 and 12,616.
 In earlier runs at 50,000, it served 15,571 without clerks, 14,955 with one and 13,885 with two, and the door 19,361. Without clerks an operator's command timed out.
 
-**`busy-day` with 40 proxies and their generator on 16 cores collapses with either:** 36 to 104 answers a second after the rush, and 28 to 65 elections in a phase. The gate's run ended with one violation, whose text was not kept, though no history was checked.
+**`busy-day` with 40 proxies and their generator on 16 cores collapses with either:** 36 to 104 answers a second after the rush, and 28 to 65 elections in a phase. The gate's run ended with one violation, whose text was not kept, though no history was checked. Two later runs, of 29ccf327 and with checked histories, collapsed likewise and had none.
 In a smaller run on a crowded machine, the generator took half of the cores, and each proxy about 0.17 of one. Its rounds filled over half of the time, and it made three times as many resends as it answered requests. So the time goes behind the gate. That is not traced further.
 
 ## What a refusal costs
