@@ -71,11 +71,59 @@ At 9,000 a second on three cores, both used 1.95 cores, and the p99 of checkouts
 | door | 21,059; 18,058; 18,847 | 2,107; 1,812; 1,870 | 2.2; 3.2; 3.0 | 0.3; 0.3; 0.4 |
 | gate | 12,436; 13,397; 12,097 | 2,471; 2,724; 2,301 | 1.9; 1.6; 1.8 | 0.1; 0.1; 0.1 |
 
-The cause is not known, and two guesses were wrong. It is not the priorities: with all in one rank the gate served 13,072, and 1,514 checkouts. Nor is it the slice: with 20 and 30 ms it served 13,447 and 12,616.
+[The cause](#why-four-cores-serve-fewer) is mostly users' tokens, and the first two guesses were wrong. It is not the priorities: with all in one rank the gate served 13,072, and 1,514 checkouts. Nor is it the slice: with 20 and 30 ms it served 13,447 and 12,616.
 In earlier runs at 50,000, it served 15,571 without clerks, 14,955 with one and 13,885 with two, and the door 19,361. Without clerks an operator's command timed out.
 
 **`busy-day` with 40 proxies and their generator on 16 cores collapses with either:** 36 to 104 answers a second after the rush, and 28 to 65 elections in a phase. The gate's run ended with one violation, whose text was not kept, though no history was checked. Two later runs, of 29ccf327 and with checked histories, collapsed likewise and had none.
 In a smaller run on a crowded machine, the generator took half of the cores, and each proxy about 0.17 of one. Its rounds filled over half of the time, and it made three times as many resends as it answered requests. So the time goes behind the gate. That is not traced further.
+
+## Why four cores serve fewer
+**The door chose the cheap requests, and the gate does not.** The door kept all unverified tokens in one line, with a small quota of its own. So it served shoppers whom it knew, and refused the others, even their checkouts.
+The gate ranks a request by its priority alone, and so checks a signature for far more of those that it serves.
+The benchmark made that last. It had 80,000 tokens, and `--memory 1500MiB` has room for 42,682. In surges of 20 s the gate checked about 0.55 signatures for each operation, and the door 0.28.
+
+One proxy of four cores was offered 40,000 a second over TLS, on up to 11,500 connections. A cell has a figure for each run, and the door and the gate ran side by side. No history was checked.
+
+| Tokens, memory, surge | Operations: door | gate | Checkouts: door | gate |
+|---|---|---|---|---|
+| 80,000, 1,500 MiB, 8 s | 16,473; 22,655; 20,622 | 11,788; 13,629; 13,441 | 1,669; 2,229; 2,050 | 2,131; 2,400; 2,300 |
+| the same, 20 s | 9,903†; 21,422; 23,745 | 6,169†; 13,190; 13,629 | 986†; 2,162; 2,398 | 1,171†; 2,428; 2,346 |
+| 80,000, 12 GiB, 20 s | 17,971; 23,542; 23,240 | 14,181; 19,572; 18,140 | 1,958; 2,483; 2,458 | 2,160; 2,608; 2,518 |
+| the same, 24 s | 14,988†; 22,320 | 13,330†; 19,517 | 1,589†; 2,481 | 2,005†; 2,614 |
+| the same, with the data in `/dev/shm` | 21,132; 23,636 | 21,263; 23,003 | 2,314; 2,448 | 2,887; 2,896 |
+| 4,000, all known, on open connections | 29,607; 28,034; 27,367 | 23,785; 25,119; 25,644 | 2,487; 2,740; 2,826 | 2,704; 2,836; 2,892 |
+| 800,000, nearly all new | 9,323; 8,710; 8,669 | 10,702; 10,197; 10,386 | 931; 877; 859 | 2,428; 2,208; 2,290 |
+| one service token, on 12,000 connections | 19,583 | 19,143 | 2,204 | 2,468 |
+
+† All three runs on the machine stalled for seconds. Many other long runs lost one second, with either program. In each stall that was looked at, the generator itself was late.
+
+So the loss of a third needs a crowd that the cache cannot hold, but of which it holds a good part. With 12 GiB, the default on a machine of 16, it holds about 116,000 such tokens.
+The gate then served 78 to 101% of the door's operations, and lost most while the tokens were new. When nearly all are new, it serves a sixth more, and 2.6 times the checkouts.
+
+**With all tokens known it still serves 6 to 20% fewer.** That is traced only in part. A request that waits is parsed twice, and its claim takes 2% of the time.
+Clerks take about half a core, mostly to refuse. This client sends again on each connection that is freed, so faster refusals bring more of them.
+
+**What it is not.** Both programs use 3.6 to 3.7 of the four cores in the first row, so nothing idles behind a lock. The core's thread is busy for half to two thirds of the time.
+Both check signatures on the crew's threads. The collector takes 1 to 2%. Requests waited for a poll for at most 9% of each second that was sampled with JWTs.
+
+These were tried, and none is in the product. All had 80,000 tokens and 1,500 MiB. Compare the first with the table's first row, and the others with its second. Only the first two ran beside those.
+
+| Trial | Operations | Checkouts |
+|---|---|---|
+| unverified tokens go in the lines of retries | 14,754; 18,060; 16,480 | 2,283; 2,753; 2,430 |
+| **a cache of four times the size** | 8,520†; 19,084; 20,877 | 1,448†; 2,682; 2,798 |
+| unverified tokens as retries, unless of high priority | 15,774; 18,326; 17,155 | 2,246; 2,638; 2,421 |
+| one clerk | 14,483; 13,811; 15,080 | 1,880; 1,813; 1,939 |
+| the last two together | 16,064; 15,959; 17,872 | 2,008; 1,945; 2,154 |
+
+**The fix to make is the larger cache:** `min(b/16, 256<<20)` in `Budget.Tokens`, which is now `min(b/64, 64<<20)`. It gained 38 to 53%, and sold more. The shares of the memory must first be shown to still fit, at 512 MiB above all.
+It changes nothing for a crowd that fits already, and the door would gain a little from it too.
+
+Putting known tokens first is the second choice. `claimOf` marks a claim whose token is not known, and `lineOf` gives that the line of retries, unless its priority is high.
+It gained nothing with 12 GiB. Applied to all priorities, it gave a fifth fewer shoppers their first answer. One clerk costs a fifth of the checkouts.
+
+**A trap.** The first profiles showed up to 900 handshakes a second on connections that were all open. The client kept 12,000, which is the proxy's limit at 1,500 MiB.
+The profiler's own connection evicted one, whose client dialled again and evicted the next. With 11,500 there were none. The operator's command may have done the same to the earlier runs on four cores.
 
 ## What a refusal costs
 The guess was 12 µs, from a floor of 5 for a bare loop whose clients never sleep. With TLS and 5,000 to 12,000 connections, profiles show **29 to 36 µs**, beside about 210 for an operation with a new JWT.
@@ -106,7 +154,7 @@ One parser cannot disagree with itself, and one `allowForCopies` decides `refuse
 ## Next steps
 1. **Several requests on one connection.** Only that lowers the kernel's half, and it ends the storm of handshakes: a client with a pool opens a connection for each request that waits, and those then time out in the lobby after 10 s.
 2. **A port for operators.** A new connection from a crowd's own address waits behind that crowd.
-3. **Find the third that four cores lose,** and trace `busy-day` on too few.
+3. **A larger cache of tokens,** [as tried above](#why-four-cores-serve-fewer). And trace `busy-day` on too few cores.
 4. **An epoll set for clients,** which would save about 3 µs, and bring the rest of noticing within the bound.
 5. **The throttles and the lobby stay.** They bound strangers on a proxy that is idle, and the memory of handshakes, which the gate does not. Unusual requests are parsed within their share, and only then pass the gate.
    Bugs [1301](bug-1301-copied-hellos-shut-newcomers-out.md) and [1302](bug-1302-a-first-request-overruns-its-timeout.md) are bounds of any proxy that cannot read all, and stay open.
