@@ -29,6 +29,14 @@ It ran at 8e88076e with a warm cache, beside other work that kept the load above
 The lanes ended after 759 s, but the run only after 1,461 s, since the other work left little spare time. In all it used 22,000 s of processor time, so an idle machine needs at least 12.4 minutes.
 **Computation is now the limit,** and each further 1,900 s of seeds costs a minute. We have since evened the lanes out, to about 11.5 minutes by these times, given `slow-rest` a processor, and run the simulated tests with `GOGC=400`, whose gain one short trial did not show clearly.
 
+## On an idle machine
+| Commit | Build cache | Seconds | |
+|---|---|---|---|
+| 29ccf327 | cold, and a little other work ran | 892 | one test failed, which now runs alone |
+| c95b33be | warm for the libraries and tools | 773 | passed |
+
+The simulated tests and the fixed seeds end last, about 100 s after the lanes.
+
 ## The end-to-end tests
 Most slow tests are not parallel, so each half ran one cluster at a time on six processors. On four shared cores the halves took 516 and 991 s, and the untagged tests 662 s. Together they used 1,900 s of processor time.
 

@@ -99,6 +99,14 @@ No job has run whole yet. These parts ran once, on four cores of a busy machine:
 | two shards of 24 of the mutations | 103 of 104 were caught, in 9 and 13 minutes with the cold build. The first shard's folder stayed under 1.8 GB | about 20 minutes |
 | `stress`, the race detector, fresh seeds | not run | not known for the race detector |
 
+Two jobs then ran at c95b33be, side by side on 16 cores each, and both failed. [The audit](../audit/results/promises.md#c95b33be) had two breaks that it does not excuse. Of the timing job:
+
+| Part | Result |
+|---|---|
+| `quiet-e2e` | passed, in 665 s |
+| `quiet-rest` | one case failed: `max` with a key took 343 ns a step in `TestNoStatementCostsFarMoreThanItPays`. It had one core, beside the audit |
+| `stress` | stopped before its end. With large packets of one proxy lost, an operation waited 3.2 s, where 2 s are allowed. We suspect [the windows](true-windows.md), which now retry a silent loss after 2 s and not 0.8. That is not traced |
+
 The survivor was "a revocation does not outwait the lease of a silent proxy". The wait for the island's shelves to fail over, 1.7 s, hid it. Its story now has a case in which they have failed over already.
 
 The two twins of the floods passed six times of six beside four to twelve busy loops and other tests. A breakage of a share of the cores is caught only if the victim can get more than that share, so it can survive on a full machine.
