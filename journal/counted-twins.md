@@ -89,7 +89,7 @@ The README's late answers (TIME-1) have no scenario of their own and no known ca
 
 **Mutations.** Each breakage is built in a copy of one cache, made of hard links. We also thought of emptying one cache whenever it grows too large. But then all jobs would wait for a cold build, or each repeat it.
 
-No job has run whole yet. These parts ran once, on four cores of a busy machine:
+At first only parts ran, once, on four cores of a busy machine:
 
 | Part | Result | For the whole job on 32 cores, computed |
 |---|---|---|
@@ -105,7 +105,7 @@ Two jobs then ran at c95b33be, side by side on 16 cores each, and both failed. [
 |---|---|
 | `quiet-e2e` | passed, in 665 s |
 | `quiet-rest` | one case failed: `max` with a key took 343 ns a step in `TestNoStatementCostsFarMoreThanItPays`. It had one core, beside the audit |
-| `stress` | stopped before its end. With large packets of one proxy lost, an operation waited 3.2 s, where 2 s are allowed. We suspect [the windows](true-windows.md), which now retry a silent loss after 2 s and not 0.8. That is not traced |
+| `stress` | 13 of 15 cases passed, in 1,039 s. An operation waited 3.2 s with one proxy's large packets lost, and 2.3 s with loss after ten minutes of visits, where 2 s are allowed. We suspect [the windows](true-windows.md), which now retry a silent loss after 2 s and not 0.8. That is not traced, and 13 of 15 also passed before them |
 
 The survivor was "a revocation does not outwait the lease of a silent proxy". The wait for the island's shelves to fail over, 1.7 s, hid it. Its story now has a case in which they have failed over already.
 
