@@ -104,7 +104,7 @@ $(RACES): race-%:
 
 # The part of race-. that has goroutines, and is quick.
 race-shell:
-	go test -race -vet=off -timeout 40m ./internal/shell/...
+	go test -race -vet=off -timeout 40m ./internal/shell/... ./internal/cli/...
 
 # The race detector makes the stories many times slower.
 race-stories:
@@ -155,7 +155,7 @@ clients: build
 	$(npm) run bundle -- --check
 	$(npm) test
 	cd clients/python && python3 -B -m unittest
-	go test -count 1 ./internal/shell/typegen -compilers
+	go test -count 1 ./internal/cli/typegen -compilers
 	go test -C test/e2e -count 1 -run TestTheOtherClientsPlayTheScenarios -other-clients
 
 bundle:
@@ -332,7 +332,7 @@ rules:
 bugs:
 	@printf '| Bug | What happened | State |\n|---|---|---|\n'
 	@awk 'FNR == 1 { number = $$3 + 0; sub(/^[^:]*: /, ""); title = $$0 } \
-		/^State: / { printf "| [%d](%s) | %s | %s |\n", number, FILENAME, title, $$2 }' journal/bug-*.md | sort -t '[' -k 2n
+		/^State: / { printf "| [%d](%s) | %s | %s |\n", number, FILENAME, title, $$2 }' journal/bugs/bug-*.md | sort -t '[' -k 2n
 
 # These targets build the programs once, and name them to their tests. See internal/testprogram.
 USE_PROGRAMS := test-rest test-e2e slow quiet-e2e race-client audit clients monitoring rotation next-upgrade $(RELEASES:%=upgrade-%)
@@ -354,7 +354,7 @@ modules:
 
 # Fills Go's cache while the whole machine is free for that. Otherwise each lane would compile the same packages, on few processors.
 compiled:
-	@$(call compile,'. -race ./internal/shell/...' 'client -race ./...' 'test -tags slow ./e2e' 'test/monitoring .' $(MODULES:%='% ./...')) & \
+	@$(call compile,'. -race ./internal/shell/... ./internal/cli/...' 'client -race ./...' 'test -tags slow ./e2e' 'test/monitoring .' $(MODULES:%='% ./...')) & \
 	export $(SHORT_BUILD); $(call compile,$(MODULES:%='% ./...')) && wait $$!
 compile = printf '%s\n' $(1) | xargs -L 1 -P 0 sh -c 'go list -C "$$0" -test -export "$$@" >/dev/null'
 

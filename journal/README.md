@@ -5,24 +5,24 @@ Each file is one decision: the problem and how we knew, the options with their n
 [words.md](words.md) translates them.
 
 A file tells what was known when it was written, and points forward where later work overturned it. Figures that name a folder of
-[reports/](reports) can be checked there. Most others are from trials whose output was not kept. Quote
+[reports/](runs/reports) can be checked there. Most others are from trials whose output was not kept. Quote
 [docs/performance.md](../docs/performance.md) instead. "The design" is the plan from which the project began;
 [the-bounds](the-bounds.md#where-the-code-departs-from-its-first-design) lists where the code departs from it.
 
 ## Bugs
 Each bug that has been found since 52a7f88 has a file here, `bug-NN-name.md`, and `make bugs` lists them with their states. A review of 52a7f88 found those up to 85.
-Testers and the fixing found those from 100 on. [early-bugs](early-bugs.md) has the earlier ones, and the README describes [those that are open](../README.md#known-issues).
-[what-correctness-cost](what-correctness-cost.md) measures their fixes together. [changed-tests](changed-tests.md) says which tests have changed, and what each no longer demands.
+Testers and the fixing found those from 100 on. [early-bugs](bugs/early-bugs.md) has the earlier ones, and the README describes [those that are open](../README.md#known-issues).
+[what-correctness-cost](runs/what-correctness-cost.md) measures their fixes together. [changed-tests](changed-tests.md) says which tests have changed, and what each no longer demands.
 
 ## Where it began, and where it stands
 | | |
 |---|---|
-| [baseline](baseline.md) | the first commit on which a checkout worked, and its figures |
-| [a-real-shop](a-real-shop.md) | expiry, the time and shoppers' tokens in the benchmark, and what they cost 1261a67a |
-| [full-scale](full-scale.md) | 400 and 1,000 proxies, and what limits the slowest 1% of checkouts |
-| [where-checkout-stands](where-checkout-stands.md) | `peak` beside the first release, and `brownout`, three times each |
-| [first-runs-of-the-target](first-runs-of-the-target.md) | `record-sale` on 400 real proxies, and 1,000 machines of one core |
-| [final-runs-of-the-target](final-runs-of-the-target.md) | those runs on the final code, with bad days and a long run |
+| [baseline](runs/baseline.md) | the first commit on which a checkout worked, and its figures |
+| [a-real-shop](runs/a-real-shop.md) | expiry, the time and shoppers' tokens in the benchmark, and what they cost 1261a67a |
+| [full-scale](runs/full-scale.md) | 400 and 1,000 proxies, and what limits the slowest 1% of checkouts |
+| [where-checkout-stands](runs/where-checkout-stands.md) | `peak` beside the first release, and `brownout`, three times each |
+| [first-runs-of-the-target](runs/first-runs-of-the-target.md) | `record-sale` on 400 real proxies, and 1,000 machines of one core |
+| [final-runs-of-the-target](runs/final-runs-of-the-target.md) | those runs on the final code, with bad days and a long run |
 
 ## The foundations
 These were written after the fact.
@@ -38,8 +38,8 @@ These were written after the fact.
 | | |
 |---|---|
 | [placement](placement.md) | why operations visit busy objects instead of pulling them, and take shortcuts past the tree |
-| [bad-days](bad-days.md) | the goals for bad days at 400 proxies, beside what real machines measured, and what is left |
-| [on-sale](on-sale.md) | the goals for watches, follow-ups, allotments and backups, beside what real machines measured |
+| [bad-days](runs/bad-days.md) | the goals for bad days at 400 proxies, beside what real machines measured, and what is left |
+| [on-sale](runs/on-sale.md) | the goals for watches, follow-ups, allotments and backups, beside what real machines measured |
 | [crossing-once](crossing-once.md) | baskets over two events in one round trip, and what made gridlock worse on the way |
 | [the-slowest-baskets](the-slowest-baskets.md) | why a sale's baskets crossed the world twice, and why one central database keeps the better p99 there |
 | [the-centre](the-centre.md) | objects that are wanted more often than they can be lent |
@@ -81,7 +81,7 @@ These were written after the fact.
 | [witnesses](witnesses.md) | how a group whose disks all went back comes to stop |
 | [a-copy-knows](a-copy-knows.md) | how copied files give themselves away, with no witness |
 | [marks in the logs](logged-marks.md) | how shelves whose disks went back keep one copy of an object that has moved |
-| [beside-the-peers](beside-the-peers.md) | the shape of the comparison on 32 processors, and what three rounds of it showed |
+| [beside-the-peers](runs/beside-the-peers.md) | the shape of the comparison on 32 processors, and what three rounds of it showed |
 | [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
 | [failover](failover.md) | shortening the stall when a holder or a whole region dies |
 | [fitness](fitness.md) | taking the work from a proxy or region that is slow but alive, or flaps |
@@ -101,10 +101,10 @@ These were written after the fact.
 | [rebuilding-recovery](rebuilding-recovery.md) | one fence, fixed inputs, a pure plan, and one commit that publishes it |
 | [what-a-recovery-cannot-know](what-a-recovery-cannot-know.md) | why a cut-off majority's last writes may be lost, and a new ID may be refused |
 | [epochs](epochs.md) | how an operation ID tells on which side of a recovery it was made |
-| [resent writes](bug-350-resent-write-called-refused.md) | when a refusal is true of every copy of a request |
-| [cleaned paths](bug-351-cleaned-path-used-another-key.md) | why keys go in the query, and a request repeats its target |
-| [renewed IDs](bug-356-an-id-renewed-by-the-clock.md) | why a client learns the epoch before it makes an ID, and never replaces one |
-| [respelt retries](bug-353-respelt-retry.md) | how a receipt knows a retry in any spelling of its JSON |
+| [resent writes](bugs/bug-350-resent-write-called-refused.md) | when a refusal is true of every copy of a request |
+| [cleaned paths](bugs/bug-351-cleaned-path-used-another-key.md) | why keys go in the query, and a request repeats its target |
+| [renewed IDs](bugs/bug-356-an-id-renewed-by-the-clock.md) | why a client learns the epoch before it makes an ID, and never replaces one |
+| [respelt retries](bugs/bug-353-respelt-retry.md) | how a receipt knows a retry in any spelling of its JSON |
 | [dated-requests](dated-requests.md) | how a client's clock exposes a majority that was frozen through its recovery, and the proof for clients that send none |
 | [revocations-in-the-log](revocations-in-the-log.md) | why every shelf logs a revocation before it is confirmed |
 | [ways-back](ways-back.md) | what an operator can do when the data exists but no quorum does |
@@ -158,13 +158,13 @@ These were written after the fact.
 | [signatures](signatures.md) | where declared types are checked, and what is written for the clients |
 | [loading-files](loading-files.md) | a module of several files as one source, and the built-in functions that a shop lacked |
 | [testing-procedures](testing-procedures.md) | what `fletch test` runs on, and how its seeds order follow-ups |
-| [building-at-ten-times](building-at-ten-times.md) | the times of tests, deploys, types and found keys, through each interface |
+| [building-at-ten-times](runs/building-at-ten-times.md) | the times of tests, deploys, types and found keys, through each interface |
 | [storefront](storefront.md) | a shop with no backend: one account for each person, payments that repeat, and shoppers' wrong clocks |
 | [change-feeds](change-feeds.md) | where the backlog of a feed lives, and how it is read |
 | [releasing-a-draft](releasing-a-draft.md) | how later builds get on with a release that takes its format for a draft |
 | [a-proof-for-every-request](a-proof-for-every-request.md) | the cure for a thawed majority's old answers, and what it broke |
 | [doubting-every-refusal](doubting-every-refusal.md) | which refusals a hidden resender can make false, and the cures that broke clients |
-| [what-the-second-bug-round-cost](what-the-second-bug-round-cost.md) | checkouts before and after the fixes since 4fe11fcb |
+| [what-the-second-bug-round-cost](runs/what-the-second-bug-round-cost.md) | checkouts before and after the fixes since 4fe11fcb |
 | [feeds as safe as writes](feeds-as-safe-as-writes.md) | who may give up a copy of a change, and how a reader knows what is missing |
 | [erasure](erasure.md) | how deleted values leave the disks, and why receipts cannot be hurried |
 | [rotated-files](rotated-files.md) | how a follower outlasts logrotate, and when it stops instead |
@@ -201,7 +201,7 @@ These were written after the fact.
 | [two-shelves](two-shelves.md) | why a region's objects stay on all its shelves |
 | [costs-and-floors](costs-and-floors.md) | each cost of an operation beside its floor, and what the next factor of two needs |
 | [time-by-date](time-by-date.md) | checking `ctx.now` against the request's date, in place of a round trip |
-| [capacity](capacity.md) | what these savings come to, in operations a second per core |
+| [capacity](runs/capacity.md) | what these savings come to, in operations a second per core |
 | [large-fleets](large-fleets.md) | plans and pings that grew with the square of the fleet |
 
 ## Knowing that it is right, and measuring it
@@ -223,11 +223,11 @@ These were written after the fact.
 | [drawn-workloads](drawn-workloads.md) | random workloads, and a rule for having recovered |
 | [releases](releases.md) | how packages are built, and which runs the README quotes |
 | [ci](ci.md) | where CI's time goes, and how it fits into 15 minutes |
-| [the-first-audit](the-first-audit.md) | the first check of the promises from outside, and what it tried |
+| [the-first-audit](runs/the-first-audit.md) | the first check of the promises from outside, and what it tried |
 | [a-manual-that-can-be-read](a-manual-that-can-be-read.md) | a new reader's stumbles, where the manual's words went, and what makes the first audit's checks now |
-| [a-second-reading-of-the-promises](a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
+| [a-second-reading-of-the-promises](runs/a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
 | [warnings-and-contradictions](warnings-and-contradictions.md) | which warnings gave way to safe defaults, and how documents that disagreed were settled |
-| [the-long-checks](the-long-checks.md) | what the stages of `.ci/deep` and fresh seeds showed after the second round of fixes |
+| [the-long-checks](runs/the-long-checks.md) | what the stages of `.ci/deep` and fresh seeds showed after the second round of fixes |
 | [counted-twins](counted-twins.md) | the gate counts and the deep run measures: each timed test, its twin, and the four deep jobs |
 | [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |

@@ -1,7 +1,7 @@
 # A copy knows that it is one
 
 **The problem.** [Witnesses](witnesses.md) stop restored voters only if some proxy that knew of a write has not gone back. The likeliest restore is of all proxies from last night's copies, and it leaves none.
-Six real proxies that were all restored served the old value under a clean status ([bug 1461](bug-1461-no-witness-is-left.md)). An upgraded cluster had fewer witnesses still ([bug 1192](bug-1192-no-witnesses-at-version-1.md)).
+Six real proxies that were all restored served the old value under a clean status ([bug 1461](bugs/bug-1461-no-witness-is-left.md)). An upgraded cluster had fewer witnesses still ([bug 1192](bugs/bug-1192-no-witnesses-at-version-1.md)).
 
 **The wrong guess.** We had proved that this looks just like a power cut. The proof said "every disk is the same in both". That is true of a disk's blocks, but not of copied files.
 A tool can copy bytes, but not an inode, a birth time or a time of change.

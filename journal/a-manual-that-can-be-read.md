@@ -23,7 +23,7 @@ The tutorial's test could show none of these, since it waits and sets the enviro
 | the mechanism of each promise, and the arguments for its bound | [the-bounds](the-bounds.md) |
 | the paths through the code, the loops that react to load, and the words that only the code uses | [internal/README.md](../internal/README.md) |
 | a feature's promises, which stood twice | that feature's page alone |
-| the reports of earlier commits, and their summary | [reports](reports/README.md) |
+| the reports of earlier commits, and their summary | [reports](runs/reports/README.md) |
 
 So a good part of the cut is a move. The reference pages were hardly shortened, since nearly each sentence there is a limit. That is why `docs/` ended near 33,000 words, and not at 30,000.
 The glossary has 26 entries. The code keeps all its words.

@@ -2,7 +2,7 @@
 
 **The problem.** [A request's date](dated-requests.md) lets a shelf answer on its permit alone. Three things follow from that:
 
-- A majority that was frozen through its recovery serves a client that was frozen too ([bug 1254](bug-1254-a-frozen-client-reads-a-recovered-shelf.md)).
+- A majority that was frozen through its recovery serves a client that was frozen too ([bug 1254](bugs/bug-1254-a-frozen-client-reads-a-recovered-shelf.md)).
 - It serves a revoked token whose owner dates her request falsely.
 - A majority that is cut off goes on confirming writes until its permit ends, and a recovery may lose those.
 

@@ -5,7 +5,7 @@
 **Only five of the runs in this file have reports.** They are marked below. Most variants that lost are in no commit, so they cannot be run again.
 
 ## The problem
-On machines with busy hosts, `flapping-region` collapsed in five runs of five. We blamed the slow region, but the one run of them with a report had collapsed 14 s before its first fault. The timed simulator recovered at any slowdown that we tried ([bad-days.md](bad-days.md)).
+On machines with busy hosts, `flapping-region` collapsed in five runs of five. We blamed the slow region, but the one run of them with a report had collapsed 14 s before its first fault. The timed simulator recovered at any slowdown that we tried ([bad-days.md](runs/bad-days.md)).
 
 ## Making it cheap
 The collapse is local to Osaka, Tokyo and Seoul, so it needs only six regions with Osaka's full traffic: `lab/plans/slow-region.json --regions 6 --scale 0.15 --rate 43000`. That collapsed at the first try on twelve machines.
@@ -63,7 +63,7 @@ Each was switched alone. A figure is the backlog in thousands of operations, 15 
 - **Parked messages** were all retried at every tick. With 16,000 of them the old leader's rounds took 0.3 s, and in one real run its handover timed out. The simulator does not charge for that. Ticks now retry about a thousand each.
 
 ## On real machines
-[Twelve machines](reports/slow-region/README.md), in two sets, whose hosts took up to a fifth of their time. Each entry is one run: checkout p99 in seconds, in the 14 s around the fault's start, and in the 8 s after those, while it lasts.
+[Twelve machines](runs/reports/slow-region/README.md), in two sets, whose hosts took up to a fifth of their time. Each entry is one run: checkout p99 in seconds, in the 14 s around the fault's start, and in the 8 s after those, while it lasts.
 Under a second in those means that the backlog has gone. Every history was right.
 The five runs with a † have reports. Only the rows that name a commit can be run again.
 
@@ -84,7 +84,7 @@ What they do show:
   The same code takes [21,000 on a quiet machine](the-tree.md#on-real-processes), in runs without reports. So the sale has no slack there, whatever happens at a handover.
 - **The throttle may make it last.** It cut each origin to between 4 and 8 operations a second while the queue was at times empty, because rounds were long for want of a processor. Switching it off is no cure, and `overload` needs it.
 
-**At 400 proxies `flapping-region` collapsed again** (93deb21, one run, of which only [the progress](reports/slow-region/flapping-region-stopped.txt) was kept). From about 15 s after Osaka slowed, three operations in ten went unanswered, until we stopped it. One look at the machines gave a new suspect.
+**At 400 proxies `flapping-region` collapsed again** (93deb21, one run, of which only [the progress](runs/reports/slow-region/flapping-region-stopped.txt) was kept). From about 15 s after Osaka slowed, three operations in ten went unanswered, until we stopped it. One look at the machines gave a new suspect.
 Their traffic goes through a tunnel with one thread, and on Osaka's, Tokyo's and Seoul's that thread was 91 to 97% busy. In Frankfurt it was 63%, and in a run with six regions it stayed under 80%. Seoul's host also took 31% of its time.
 Ten proxies of a busy region share that one thread, so those machines may simply be out of packets. The simulator limits a machine's bytes, and not its packets.
 

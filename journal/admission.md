@@ -22,7 +22,7 @@ fair shares of cost.
 ## What we tried
 All runs are on the small bed: 6 regions of 3 proxies with TLS, each proxy on a machine of one core, and six generators. The machines differ in speed, and their hosts took a fifth to two fifths of the worst one's time.
 **Most variants had one run, and the two runs of v10 differ by a factor of two in one step,** so only large or repeated differences mean anything. While the runs from *kept* to v12 played, up to 112 cores
-of other machines in the same pool ran the simulator. The builds from v1d to 49ea892 also logged their windows and doors, which was not committed. Every history was right. The reports are in [reports/admission](reports/admission).
+of other machines in the same pool ran the simulator. The builds from v1d to 49ea892 also logged their windows and doors, which was not committed. Every history was right. The reports are in [reports/admission](runs/reports/admission).
 
 | Variant | Commit | What it changed |
 |---|---|---|
@@ -50,56 +50,56 @@ Runs are in the order in which they were made. *Before* is c4de399. Waits are in
 
 | Run | Answers a second | Checkout p99 in the surge | Worst after it | Last phase | Checkouts never answered | Elections |
 |---|---|---|---|---|---|---|
-| [v1](reports/admission/surge-v1-1.json.gz) | 38,067 | 6,253 | 6,368 | 252 | 0 | 0 |
-| [v1d](reports/admission/surge-v1d-1.json.gz) | 38,934 | 749 | 278 | 265 | 0 | 0 |
-| **[kept](reports/admission/surge-kept-1.json.gz)** | 38,737 | 928 | 291 | 264 | 0 | 0 |
-| [v8](reports/admission/surge-v8-1.json.gz) | 34,351 | 26,629 | 18,541 | 4,117 | 398 | 0 |
-| [v9](reports/admission/surge-v9-1.json.gz) | 37,281 | 1,417 | 2,257 | 272 | 0 | 0 |
-| **[kept](reports/admission/surge-kept-2.json.gz)** | 34,692 | 19,675 | 1,069 | 267 | 0 | 1 |
-| [v12](reports/admission/surge-v12-1.json.gz) | 35,110 | 19,669 | 1,047 | 266 | 0 | 1 |
-| **[final](reports/admission/surge-final-1.json.gz)** | 38,460 | 1,069 | 284 | 265 | 0 | 0 |
-| [before](reports/admission/surge-before-1.json.gz) | 39,536 | 885 | 307 | 260 | 0 | 0 |
-| **[final](reports/admission/surge-final-2.json.gz)** | 36,653 | 2,110 | 286 | 266 | 0 | 0 |
+| [v1](runs/reports/admission/surge-v1-1.json.gz) | 38,067 | 6,253 | 6,368 | 252 | 0 | 0 |
+| [v1d](runs/reports/admission/surge-v1d-1.json.gz) | 38,934 | 749 | 278 | 265 | 0 | 0 |
+| **[kept](runs/reports/admission/surge-kept-1.json.gz)** | 38,737 | 928 | 291 | 264 | 0 | 0 |
+| [v8](runs/reports/admission/surge-v8-1.json.gz) | 34,351 | 26,629 | 18,541 | 4,117 | 398 | 0 |
+| [v9](runs/reports/admission/surge-v9-1.json.gz) | 37,281 | 1,417 | 2,257 | 272 | 0 | 0 |
+| **[kept](runs/reports/admission/surge-kept-2.json.gz)** | 34,692 | 19,675 | 1,069 | 267 | 0 | 1 |
+| [v12](runs/reports/admission/surge-v12-1.json.gz) | 35,110 | 19,669 | 1,047 | 266 | 0 | 1 |
+| **[final](runs/reports/admission/surge-final-1.json.gz)** | 38,460 | 1,069 | 284 | 265 | 0 | 0 |
+| [before](runs/reports/admission/surge-before-1.json.gz) | 39,536 | 885 | 307 | 260 | 0 | 0 |
+| **[final](runs/reports/admission/surge-final-2.json.gz)** | 36,653 | 2,110 | 286 | 266 | 0 | 0 |
 
 **`sale-stairs`:** the sale's writes a second, by what is offered. The goals are 90% of the best up to 14,000, 70% at 20,000, and a p99 of 1,500 up to 10,000. A step counts writes that were answered after it ended, which flatters the last.
 
 | Run | 6,500 | 8,000 | 10,000 | 14,000 | 20,000 | p99 at 8,000 | at 10,000 | Checkouts never answered |
 |---|---|---|---|---|---|---|---|---|
-| [v1](reports/admission/sale-stairs-v1-1.json.gz) | 4,292 | 4,487 | 3,806 | 4,022 | 2,399 | endless | endless | 4,228 |
-| [v1d](reports/admission/sale-stairs-v1d-1.json.gz) | 4,784 | 5,558 | 4,023 | 3,950 | 1,335 | 25,478 | endless | 3,773 |
-| [v2](reports/admission/sale-stairs-v2-1.json.gz) | 5,017 | 6,289 | 6,522 | 6,237 | 6,710 | 942 | 2,960 | 56 |
-| [v3](reports/admission/sale-stairs-v3-1.json.gz) | 4,654 | 4,949 | 4,180 | 3,076 | 1,916 | 1,148 | 19,960 | 44 |
-| [v5](reports/admission/sale-stairs-v5-1.json.gz) | 4,933 | 5,274 | 4,601 | 4,719 | 3,641 | 782 | endless | 12,091 |
-| [v8](reports/admission/sale-stairs-v8-1.json.gz) | 4,356 | 3,129 | 3,901 | 3,172 | 3,067 | endless | endless | 32,562 |
-| **[kept](reports/admission/sale-stairs-kept-1.json.gz)** | 4,377 | 5,218 | 3,349 | 3,378 | 2,322 | 1,129 | endless | 560 |
-| [v10](reports/admission/sale-stairs-v10-1.json.gz) | 5,058 | 5,230 | 5,178 | 4,760 | 3,158 | 921 | 16,693 | 299 |
-| [v13](reports/admission/sale-stairs-v13-1.json.gz) | 4,703 | 4,553 | 2,999 | 2,492 | 219 | endless | endless | 17,096 |
-| [v15](reports/admission/sale-stairs-v15-1.json.gz) | 4,755 | 4,247 | 2,124 | 1,692 | 1,370 | endless | endless | 4,781 |
-| **[final](reports/admission/sale-stairs-final-1.json.gz)** | 4,202 | 4,260 | 3,752 | 3,228 | 3,725 | 709 | 22,854 | 2,999 |
-| [v10](reports/admission/sale-stairs-v10-2.json.gz) | 3,356 | 3,993 | 2,632 | 3,327 | 3,671 | endless | endless | 1,371 |
-| [v16](reports/admission/sale-stairs-v16-1.json.gz) | 5,106 | 4,488 | 2,572 | 1,647 | 1,794 | 21,252 | endless | 5,026 |
-| [before](reports/admission/sale-stairs-before-1.json.gz) | 4,896 | 4,171 | 3,623 | 3,693 | 2,456 | endless | endless | 21,301 |
+| [v1](runs/reports/admission/sale-stairs-v1-1.json.gz) | 4,292 | 4,487 | 3,806 | 4,022 | 2,399 | endless | endless | 4,228 |
+| [v1d](runs/reports/admission/sale-stairs-v1d-1.json.gz) | 4,784 | 5,558 | 4,023 | 3,950 | 1,335 | 25,478 | endless | 3,773 |
+| [v2](runs/reports/admission/sale-stairs-v2-1.json.gz) | 5,017 | 6,289 | 6,522 | 6,237 | 6,710 | 942 | 2,960 | 56 |
+| [v3](runs/reports/admission/sale-stairs-v3-1.json.gz) | 4,654 | 4,949 | 4,180 | 3,076 | 1,916 | 1,148 | 19,960 | 44 |
+| [v5](runs/reports/admission/sale-stairs-v5-1.json.gz) | 4,933 | 5,274 | 4,601 | 4,719 | 3,641 | 782 | endless | 12,091 |
+| [v8](runs/reports/admission/sale-stairs-v8-1.json.gz) | 4,356 | 3,129 | 3,901 | 3,172 | 3,067 | endless | endless | 32,562 |
+| **[kept](runs/reports/admission/sale-stairs-kept-1.json.gz)** | 4,377 | 5,218 | 3,349 | 3,378 | 2,322 | 1,129 | endless | 560 |
+| [v10](runs/reports/admission/sale-stairs-v10-1.json.gz) | 5,058 | 5,230 | 5,178 | 4,760 | 3,158 | 921 | 16,693 | 299 |
+| [v13](runs/reports/admission/sale-stairs-v13-1.json.gz) | 4,703 | 4,553 | 2,999 | 2,492 | 219 | endless | endless | 17,096 |
+| [v15](runs/reports/admission/sale-stairs-v15-1.json.gz) | 4,755 | 4,247 | 2,124 | 1,692 | 1,370 | endless | endless | 4,781 |
+| **[final](runs/reports/admission/sale-stairs-final-1.json.gz)** | 4,202 | 4,260 | 3,752 | 3,228 | 3,725 | 709 | 22,854 | 2,999 |
+| [v10](runs/reports/admission/sale-stairs-v10-2.json.gz) | 3,356 | 3,993 | 2,632 | 3,327 | 3,671 | endless | endless | 1,371 |
+| [v16](runs/reports/admission/sale-stairs-v16-1.json.gz) | 5,106 | 4,488 | 2,572 | 1,647 | 1,794 | 21,252 | endless | 5,026 |
+| [before](runs/reports/admission/sale-stairs-before-1.json.gz) | 4,896 | 4,171 | 3,623 | 3,693 | 2,456 | endless | endless | 21,301 |
 
 **`stairs`:** all writes a second. The goal is 80% of the best.
 
 | Run | 31,000 | 38,000 | 46,000 | 56,000 | Checkout p99 at 38,000 |
 |---|---|---|---|---|---|
-| [v2](reports/admission/stairs-v2-1.json.gz) | 10,556 | 12,792 | 11,781 | 2,712 | 564 |
-| [v4](reports/admission/stairs-v4-1.json.gz) | 10,530 | 12,892 | 12,028 | 2,718 | 578 |
-| [v5](reports/admission/stairs-v5-1.json.gz) | 10,544 | 12,829 | 12,008 | 3,098 | 630 |
-| [v7](reports/admission/stairs-v7-1.json.gz) | 10,530 | 12,632 | 13,032 | 8,362 | 727 |
-| **[kept](reports/admission/stairs-kept-1.json.gz)** | 10,530 | 12,566 | 8,553 | 1,676 | 1,111 |
+| [v2](runs/reports/admission/stairs-v2-1.json.gz) | 10,556 | 12,792 | 11,781 | 2,712 | 564 |
+| [v4](runs/reports/admission/stairs-v4-1.json.gz) | 10,530 | 12,892 | 12,028 | 2,718 | 578 |
+| [v5](runs/reports/admission/stairs-v5-1.json.gz) | 10,544 | 12,829 | 12,008 | 3,098 | 630 |
+| [v7](runs/reports/admission/stairs-v7-1.json.gz) | 10,530 | 12,632 | 13,032 | 8,362 | 727 |
+| **[kept](runs/reports/admission/stairs-kept-1.json.gz)** | 10,530 | 12,566 | 8,553 | 1,676 | 1,111 |
 
 **The holder is killed** in a sale of 4,000 a second (6,000 for v3). The goal is a p99 within 1.5 times its usual after 10 s.
 
 | Run | The sale's p99 before | In the phase of the election | In the last phase |
 |---|---|---|---|
-| [v3](reports/admission/holder-killed-v3-1.json.gz) | 555 | 19,471 | 2,158 |
-| **[kept](reports/admission/holder-killed-kept-1.json.gz)** | 459 | 20,198 | 20,195 |
-| [v12](reports/admission/holder-killed-v12-1.json.gz) | 382 | 18,084 | 558 |
-| [v15](reports/admission/holder-killed-v15-1.json.gz) | 678 | 18,517 | 477 |
+| [v3](runs/reports/admission/holder-killed-v3-1.json.gz) | 555 | 19,471 | 2,158 |
+| **[kept](runs/reports/admission/holder-killed-kept-1.json.gz)** | 459 | 20,198 | 20,195 |
+| [v12](runs/reports/admission/holder-killed-v12-1.json.gz) | 382 | 18,084 | 558 |
+| [v15](runs/reports/admission/holder-killed-v15-1.json.gz) | 678 | 18,517 | 477 |
 
-[A run with a paused holder](reports/admission/holder-paused-kept-1.json.gz) missed too, but was refusing before its fault. The stuttering holder, the full bed and the pinned bed beside c4de399 have not been run.
+[A run with a paused holder](runs/reports/admission/holder-paused-kept-1.json.gz) missed too, but was refusing before its fault. The stuttering holder, the full bed and the pinned bed beside c4de399 have not been run.
 
 ## What we learnt, and our wrong guesses
 - **Handovers did much of the damage.** With v1 a sale changed holder up to six times in six seconds, and fell to 1,335 writes a second. With the same windows and no such handovers (v2) it stayed above 6,200. No later run came near that, and we do not know why.

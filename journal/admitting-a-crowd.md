@@ -11,7 +11,7 @@ A sale's home proxy should take 50,000 shoppers. It admitted 630 a second, and o
 - **Let a begun handshake's later steps go first.** Thousands would still be half made, each with TLS's memory, and their deadlines would run.
 - **A lobby** (chosen, `admit/lobby.go`). Connections are accepted at once, and wait with their hellos unread. Only 32 at a time go on to the door and the throttle, and the deadline starts there.
 
-The lobby also replaces the rules by which strangers evicted each other ([bug 24](bug-24-strangers-fill-memory.md), [191](bug-191-strangers-shut-out-newcomers.md)). Those closed a suspect's handshake for a newcomer.
+The lobby also replaces the rules by which strangers evicted each other ([bug 24](bugs/bug-24-strangers-fill-memory.md), [191](bugs/bug-191-strangers-shut-out-newcomers.md)). Those closed a suspect's handshake for a newcomer.
 Now suspects leave a quarter of the places free, and nobody is closed in her first 2 s.
 
 ## More cores

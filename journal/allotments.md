@@ -85,7 +85,7 @@ A box office can still choose them, by naming fewer regions.
 
 ## Decisions
 **Two one-sided steps.** A call that names both a block and an allotment would carry one across an ocean, and its buyers would wait. So seats travel in the
-arguments of follow-ups, which run exactly once. Placement still put things in the wrong region in three ways, each of which now has a test ([bugs](early-bugs.md)).
+arguments of follow-ups, which run exactly once. Placement still put things in the wrong region in three ways, each of which now has a test ([bugs](bugs/early-bugs.md)).
 
 **One copy of the prices for a region,** and not one in each allotment. A new price then costs 40 follow-ups and not 1,600, and a checkout of several blocks has one price list.
 We did not put all blocks of a region in one object, since every checkout would parse them all.

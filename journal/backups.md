@@ -31,7 +31,7 @@ The first sketch was "a parcel carries the marker, and the copy with most moves 
 Couriers needed nothing: they only send what has committed, and a parcel that they carry is stamped like any other. Two stories have since confirmed that. A shelf that opens meanwhile needs no rule either. The backup asks the atlas for the list again, until one from after all the markers has nothing new.
 
 ### One instant
-[Bug 10](bug-10-backup-not-one-moment.md) replaced the clocks and the fixed hold of this section and the next: the shelves now wait for each other.
+[Bug 10](bugs/bug-10-backup-not-one-moment.md) replaced the clocks and the fixed hold of this section and the next: the shelves now wait for each other.
 
 Markers give a cut that respects all that operations pass to each other through objects. Clients are a channel too. If one shelf marks 100 ms before another, a client can finish a payment after the first marker and issue the ticket
 before the second, and the backup has the ticket alone. Without clocks, only holding back answers until all shelves have marked can prevent that, which is the stall again.
@@ -41,7 +41,7 @@ Reads spoiled this at first sight: one that comes after the instant could miss a
 cost only this extra promise. The lab measures it, as `overlap_ms`.
 
 ### It was not one instant
-The one backup that was taken on 400 real proxies ([backup-400-2](reports/busy-hosts/backup-400-2.json.gz)) has an `overlap_ms` of 48, and we called it "met" all the same. It had an operation that was sent 48 ms
+The one backup that was taken on 400 real proxies ([backup-400-2](runs/reports/busy-hosts/backup-400-2.json.gz)) has an `overlap_ms` of 48, and we called it "met" all the same. It had an operation that was sent 48 ms
 after the answer to another, which it lacked. No operation was torn and the books balanced, since the two shared no object. But a client that had made the second because of the first would find only the second after a restore.
 
 The report does not say why. The proxies' clocks were not recorded, and the holder was killed about 0.6 s after the cut. In the simulator, right clocks give no overlap at 400 proxies, and clocks that are spread over 80 ms give 49 ms.
@@ -57,7 +57,7 @@ That gave 685 ms with right clocks. It now marks first.
 Nothing behind a marker is answered before it has committed. So the earliest answer after the cut comes 200 ms after the first marker, and the last operation before the cut was sent before the last marker. The fleet's size does not come into it.
 We took 200 ms because a regional checkout that waits so long still stays under the p99 of all checkouts, which is about 250 ms.
 
-Each of 400 simulated proxies wrote its own key every 10 ms, for a second around the cut. Each cell is one run ([the output](reports/one-instant/README.md)).
+Each of 400 simulated proxies wrote its own key every 10 ms, for a second around the cut. Each cell is one run ([the output](runs/reports/one-instant/README.md)).
 
 | Clocks spread over | Overlap without the hold | With it |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Beats: a busy holder is missed at the speed of the network
 
 ## The problem
-A holder that died cost its checkouts about a second. Of that, 600 to 700 ms was a lease on which [no shelf's answer rests](bug-08-frozen-holder.md) any more.
+A holder that died cost its checkouts about a second. Of that, 600 to 700 ms was a lease on which [no shelf's answer rests](bugs/bug-08-frozen-holder.md) any more.
 The goal was 600 ms for the longest checkout. A far checkout needs about 400 of those for crossings alone: there, the news back, there again, and the answer.
 
 ## The wrong input

@@ -6,25 +6,25 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 ## Eased, and strict again
 | Change | Now |
 |---|---|
-| For 12 s after any thaw, the simulator allowed any lag of `ctx.now`, and checked no stream's age or silence | It allows only the length of the freeze, and no silence. Even that breaks promises: open bugs [160](bug-160-ctx-now-after-a-freeze.md) and [161](bug-161-late-stale-after-a-freeze.md) |
-| `TestAnotherCallerPassesAFloodThroughManyOrigins` was dropped while it failed | It is back, and passes since the fix of bug [162](bug-162-flood-through-many-origins.md) |
+| For 12 s after any thaw, the simulator allowed any lag of `ctx.now`, and checked no stream's age or silence | It allows only the length of the freeze, and no silence. Even that breaks promises: open bugs [160](bugs/bug-160-ctx-now-after-a-freeze.md) and [161](bugs/bug-161-late-stale-after-a-freeze.md) |
+| `TestAnotherCallerPassesAFloodThroughManyOrigins` was dropped while it failed | It is back, and passes since the fix of bug [162](bugs/bug-162-flood-through-many-origins.md) |
 | Strangers' floods moved to another address than the honest client's | A second client has the flood's address, an open connection and the same limits. All ten tests pass. New connections from one address have always shared a turn |
 | The restart after a lost region moved from 15 s to 6 s | The wait that it tests is over by 15 s. `TestARestartSoonAfterARegionIsLostStopsNothing` keeps that time, and demands that nothing stops |
-| The 90 s to settle count from a dead proxy's last late report ([bug 65](bug-65-settle-limit.md)) | That is right, but no longer holds for a proxy that has exited as removed |
+| The 90 s to settle count from a dead proxy's last late report ([bug 65](bugs/bug-65-settle-limit.md)) | That is right, but no longer holds for a proxy that has exited as removed |
 | `make test` began to skip the heaviest tests, and CI still ran that target | CI runs `make test-all`. No test has gained any other skip |
-| `recover-atlas` "loses nothing" became "loses no object" | Bug [164](bug-164-recovery-loses-a-deploy.md), since fixed |
+| `recover-atlas` "loses nothing" became "loses no object" | Bug [164](bugs/bug-164-recovery-loses-a-deploy.md), since fixed |
 
 ## Justified by a rule that has changed
 | Change | Why it stands |
 |---|---|
-| The simulator's operator, `confirmForTheLost`, also in the tests of recovery | She acts only if a voter is lost for good and the old quorum is present, and never on an old disk. No check of answers has changed. But she is needed where nobody was, which is open bug [33](bug-33-restart-after-a-lost-region.md) |
-| The simulator's operator `confirmFounder` | A first proxy that restarts alone now admits nobody ([bug 136](bug-136-first-disk-founds-a-second-cluster.md)). She ends only that wait, once, and after the faults |
-| Tests of unsure voters start the fifth, or confirm disks. `TestAfterAPowerCutFourOutvoteOneOldDisk` is gone | Four unsure voters lost a write ([bug 1](bug-01-two-old-disks.md)). The tests now demand that four elect nobody |
+| The simulator's operator, `confirmForTheLost`, also in the tests of recovery | She acts only if a voter is lost for good and the old quorum is present, and never on an old disk. No check of answers has changed. But she is needed where nobody was, which is open bug [33](bugs/bug-33-restart-after-a-lost-region.md) |
+| The simulator's operator `confirmFounder` | A first proxy that restarts alone now admits nobody ([bug 136](bugs/bug-136-first-disk-founds-a-second-cluster.md)). She ends only that wait, once, and after the faults |
+| Tests of unsure voters start the fifth, or confirm disks. `TestAfterAPowerCutFourOutvoteOneOldDisk` is gone | Four unsure voters lost a write ([bug 1](bugs/bug-01-two-old-disks.md)). The tests now demand that four elect nobody |
 | `TestGivingUpALostVoterEndsTheWaitForIt` is gone | What it demanded lost a write. Its faults are a case of `TestTheStatusLeadsOutOfEveryWaitForUnsureVoters` |
 | `TestAnEmptyReplicaDoesNotVote` is gone | One may now complete all voters. Three tests demand that it counts in no other way |
-| Nine tests of reads allow a round trip to a quorum | [Bug 8](bug-08-frozen-holder.md). Those that a deaf holder cannot answer judge the value in place of the time, and still catch their breakages. The read behind large ones gets two round trips |
+| Nine tests of reads allow a round trip to a quorum | [Bug 8](bugs/bug-08-frozen-holder.md). Those that a deaf holder cannot answer judge the value in place of the time, and still catch their breakages. The read behind large ones gets two round trips |
 | `TestAFullCentreLeavesFurtherObjectsToTheNextShelf` has 120 readers for 40 | Readers that wait for a quorum do not fill a processor. It demands the same, and catches both breakages |
-| The stories of markers read a cut whose shelves have not met, and the simulator tries such a cut again | It is no backup any more ([bug 10](bug-10-backup-not-one-moment.md)). They demand the same values, and catch their breakages. The simulator still merges it, and now demands one moment |
+| The stories of markers read a cut whose shelves have not met, and the simulator tries such a cut again | It is no backup any more ([bug 10](bugs/bug-10-backup-not-one-moment.md)). They demand the same values, and catch their breakages. The simulator still merges it, and now demands one moment |
 | Tests of a lost region keep a fourth voter away | They need the wait that they cure. Others test the fourth voter |
 | A removed proxy's disk stays out, a second restore is refused, a deploy leaves a silent proxy, allotments have other keys | The old demands were bugs 27, 105, 50 and 13 |
 | Breakages of the read lease and of the quorum of four are gone | So are those rules. Their successors have breakages |
@@ -40,7 +40,7 @@ The same went for the simulator, the lab's checkers, `spec/check.sh`, the breaka
 | Tests with the tags `slow` and `quiet` | CI runs them |
 
 **Also after that check,** the audit's load renamed the shop's counter and price book from `counter/0` and `prices/0` to the keys that the shop's README has always given.
-Since [bug 115](bug-115-shop-matched-by-number.md) the shop takes no others, and it rejected every checkout. The checker, the rates and the faults are unchanged.
+Since [bug 115](bugs/bug-115-shop-matched-by-number.md) the shop takes no others, and it rejected every checkout. The checker, the rates and the faults are unchanged.
 
 **After that check,** seed 395099795863 (at e7fd6ef) failed by a fault of the new check for freezes. It put a request's deadline off by the length of a freeze as the drifting clock
 would have measured it, 10.3 s, and not by the true 10.8 s for which its timers had stood still. It now uses the true length. Requests without a freeze are judged as before.
@@ -50,9 +50,9 @@ Again by somebody who wrote none of it, mostly by reading. No demand was eased. 
 
 | Change | Verdict |
 |---|---|
-| The deaths in `TestAFollowUpIsRefusedAfterTwoDeathsUntilItHasNewCode` leave a crash's report | Justified: to blame a death without evidence was [bug 165](bug-165-innocent-follow-up-failed.md). On real processes, crashes and hangs must still fail, and now a kill for memory too |
+| The deaths in `TestAFollowUpIsRefusedAfterTwoDeathsUntilItHasNewCode` leave a crash's report | Justified: to blame a death without evidence was [bug 165](bugs/bug-165-innocent-follow-up-failed.md). On real processes, crashes and hangs must still fail, and now a kill for memory too |
 | `TestAnEmptyReplicaDoesNotVote` | Justified, as above. Its successors judge whether anybody leads, and their rules have breakages |
-| The import of 550,000 follow-ups must succeed | Justified: the refusal was [bug 185](bug-185-restore-of-a-full-shelf.md). The import is the same, and all must be pending after a backup and a restore. Bug 45's tests show that a full shelf works them off |
+| The import of 550,000 follow-ups must succeed | Justified: the refusal was [bug 185](bugs/bug-185-restore-of-a-full-shelf.md). The import is the same, and all must be pending after a backup and a restore. Bug 45's tests show that a full shelf works them off |
 | `status` exits with 1 after an interrupted import | Justified: 0 was bug 137. Nothing else in the test has changed |
 | `TestSlowRelayIsReplaced` waits for a prompt pong first | As strict: fault and limit are the same, and it still fails without the rule. A relay that is slow from its first pong is not replaced, as before; no test has aimed at that |
 | The stories of a deleted object's stub, of a receipt that waits, and of fights beside a stranded object have other workloads | As strict: they reach their rules again, with the same bounds. The old workloads still pass |
@@ -67,9 +67,9 @@ Again by somebody who wrote none of it: by reading, and by trying the fixes on r
 
 | Change | Verdict |
 |---|---|
-| `TestTheStatusLeadsOutOfAWaitForMostProxies` raises the version to what it is, and does not set CORS | Justified: that five of fifteen confirmed CORS was [bug 203](bug-203-restore-and-cors-confirmed-early.md). The new command too must be agreed, and stored by all that report. As before, its `obey` confirms disks without a token, so it cannot see a printed command being refused |
-| `TestGoldenDataFoldersStillServe` confirms the disk first | Justified: that a copy served unasked was [bug 136](bug-136-first-disk-founds-a-second-cluster.md). The folder and the request are the same |
-| `confirm` in the check of the promises falls back on `--data` | As strict about what follows a confirmation. Weaker in one respect: a refusal of the command that the status prints no longer breaks anything. Since [bug 202](bug-202-revoked-token-repairs-through-an-old-disk.md) that happens, in six proxies of which four return from a power cut |
+| `TestTheStatusLeadsOutOfAWaitForMostProxies` raises the version to what it is, and does not set CORS | Justified: that five of fifteen confirmed CORS was [bug 203](bugs/bug-203-restore-and-cors-confirmed-early.md). The new command too must be agreed, and stored by all that report. As before, its `obey` confirms disks without a token, so it cannot see a printed command being refused |
+| `TestGoldenDataFoldersStillServe` confirms the disk first | Justified: that a copy served unasked was [bug 136](bugs/bug-136-first-disk-founds-a-second-cluster.md). The folder and the request are the same |
+| `confirm` in the check of the promises falls back on `--data` | As strict about what follows a confirmation. Weaker in one respect: a refusal of the command that the status prints no longer breaks anything. Since [bug 202](bugs/bug-202-revoked-token-repairs-through-an-old-disk.md) that happens, in six proxies of which four return from a power cut |
 | The simulator's checks after a freeze | Stricter. They allowed for every freeze, and now only for one in which the wall clock stood still or was put back. The 12 s count from the first round after the thaw |
 | The tests of bugs 103, 136, 160 and 161 | Stricter: the cases that were expected to fail must pass, with the same bounds. The expected failures are new cases |
 | Other changed Go tests, and the simulator's requests | They add cases, or follow a changed signature |
@@ -94,7 +94,7 @@ Again by somebody who wrote none of it, and only by reading. No demand of an exi
 | `foundOnceConfirmed` asks for the status before it confirms the disk | Stricter: the status must exit with 1 and name the command. The confirmation and what follows are the same |
 | `TestAnAtlasWithoutAQuorumIsNamedAndCured` | Stricter: the advice must name `--data`. Faults, causes and cure are the same. It still obeys without a token, and judges only the words |
 | The API's fake tells when the atlas last had a leader | As strict: that is constant in every earlier test |
-| The new `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze` is expected to fail, as bug 160 | No test was eased. But its wrong answer came with the fix of [bug 224](bug-224-one-clock-step-stops-calls.md): at 9f11e67a that call would have waited. So that fix was undone: this test must now pass, and that of bug 224 is expected to fail |
+| The new `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze` is expected to fail, as bug 160 | No test was eased. But its wrong answer came with the fix of [bug 224](bugs/bug-224-one-clock-step-stops-calls.md): at 9f11e67a that call would have waited. So that fix was undone: this test must now pass, and that of bug 224 is expected to fail |
 | Other new tests, and the breakages | They add cases. No breakage is gone or changed |
 
 ## A sixth check, from 88637f7b to 3f8e17ec
@@ -102,9 +102,9 @@ Again by somebody who wrote none of it, and only by reading. **One stage was eas
 
 | Change | Verdict |
 |---|---|
-| `make sim` leaves out fresh seeds of 1,000 proxies, and runs 43136 | **Not as strict.** About one run in ten tried a new plan of that size. Now every run tries the same one, which was chosen because it passes. That guards better against a regression at that size, but explores nothing. Seed 395099796252, which led to this, [has no verdict](bug-213-everybody-pings-everybody.md): it has not been shown to be only slow, and no test runs it. Smaller seeds, limits and checks are the same. So `make sim` is again as it was. The seed has since passed, in 39 minutes |
-| `TestLateCopiesOfMessagesSetNoTimeBack` has a second case | As strict in its demands: "right clocks" is the old test, with the same seed, times and bound. Since [bug 219](bug-219-time-lags-after-a-pause.md) that case cannot see a group's time go back briefly. The new one can, at one proxy of six |
-| The test of [bug 224](bug-224-one-clock-step-stops-calls.md) is expected to fail, and its breakage is gone | Justified: the fix caused a wrong answer and was undone. The replica's code and all breakages are exactly as at 9f11e67a. The test's steps are the same, though its mark accepts any wait that times out |
+| `make sim` leaves out fresh seeds of 1,000 proxies, and runs 43136 | **Not as strict.** About one run in ten tried a new plan of that size. Now every run tries the same one, which was chosen because it passes. That guards better against a regression at that size, but explores nothing. Seed 395099796252, which led to this, [has no verdict](bugs/bug-213-everybody-pings-everybody.md): it has not been shown to be only slow, and no test runs it. Smaller seeds, limits and checks are the same. So `make sim` is again as it was. The seed has since passed, in 39 minutes |
+| `TestLateCopiesOfMessagesSetNoTimeBack` has a second case | As strict in its demands: "right clocks" is the old test, with the same seed, times and bound. Since [bug 219](bugs/bug-219-time-lags-after-a-pause.md) that case cannot see a group's time go back briefly. The new one can, at one proxy of six |
+| The test of [bug 224](bugs/bug-224-one-clock-step-stops-calls.md) is expected to fail, and its breakage is gone | Justified: the fix caused a wrong answer and was undone. The replica's code and all breakages are exactly as at 9f11e67a. The test's steps are the same, though its mark accepts any wait that times out |
 | `TestACallIsToldTheTimeThoughTheVotersThatAnswerMissedAFreeze` must pass | Stricter, with the same steps and bound |
 | The new expected failure of bug 3 | It adds a case |
 | `audit/machine.sh` | It is exactly as at 52a7f88. The first disk is confirmed by hand, as its README says |
@@ -129,8 +129,8 @@ Again by somebody who wrote none of it: by reading, and by running five of the o
 | `TestPongsForAnEarlierRunDoNotVouchForAnAtlas` holds back this run's pings, and gives the old pongs a recent stamp | Justified, and stricter. The old test fails even if no old pong is delivered. The breakage is caught |
 | `TestARestoredCallForZeroSecondsLaterRunsWhileOneProxyIsThreeQuartersFull` calls 20 ms earlier | Justified: with the old timing the backup has no pending call, and with the new one it has. The demand is the same |
 | `TestWhoHasSeenACallsEffectSeesItsMakers` deafens the holder once the maker has run | Justified: the old story no longer reaches its race, and says so. The demand is the same, and the breakage is caught |
-| `TestARestoreFinishesThoughARegionsOnlyProxyDiedBeforeItHadAShelf` has another precondition | Justified: a settled region without buckets was [bug 237](bug-237-region-never-starts.md). Faults and demands are the same |
-| `TestOnlyTheFolderThatWasJustMadeHasAFirstStart` and its breakage are gone | Justified: that any folder founded unasked was [bug 136](bug-136-first-disk-founds-a-second-cluster.md). Their successors demand more. Tests and rigs that found a cluster now confirm its first disk, once |
+| `TestARestoreFinishesThoughARegionsOnlyProxyDiedBeforeItHadAShelf` has another precondition | Justified: a settled region without buckets was [bug 237](bugs/bug-237-region-never-starts.md). Faults and demands are the same |
+| `TestOnlyTheFolderThatWasJustMadeHasAFirstStart` and its breakage are gone | Justified: that any folder founded unasked was [bug 136](bugs/bug-136-first-disk-founds-a-second-cluster.md). Their successors demand more. Tests and rigs that found a cluster now confirm its first disk, once |
 | The tests of bugs 3 (three old disks and a token), 69, 136, 160, 224 and 227 | Stricter: they were expected to fail, and must pass with the same steps and bounds. The expected failures of bugs 69 and 224 are new cases. The seed of bug 227 is another run by now, so the proof of that fix is its two new tests |
 | The simulator's checks after a freeze | Stricter. They allow `ctx.now` no lag, and a watch only the freezes of its own proxy |
 | Eleven breakages name other tests | They break the same lines, and each is caught. The earlier tests still run. Four had been seen to let their breakage survive, among them `TestBackupsUnderEachKindOfFault`. Most of the new ones are unit tests, which show that a rule is there, but not that a cluster needs it |
@@ -144,8 +144,8 @@ No row of `audit/PROMISES.md` was weakened or dropped, and `SECURITY.md` is unch
 
 | Promise | Verdict |
 |---|---|
-| After a power cut without one of the atlas's voters, all shelves wait for an operator, and not only that voter's | **Less available.** It is the recorded cost of ending a wrong answer ([bug 3](bug-03-outdated-voters.md)), and widens [bug 33](bug-33-restart-after-a-lost-region.md) |
-| In a bare quorum with too few referees, any voter's fast clock stops the calls that use the time, and not only the holder's | **Less available** there, and more so elsewhere. It is the recorded cost of ending a wrong answer ([bug 160](bug-160-ctx-now-after-a-freeze.md)), and part of [bug 224](bug-224-one-clock-step-stops-calls.md) |
+| After a power cut without one of the atlas's voters, all shelves wait for an operator, and not only that voter's | **Less available.** It is the recorded cost of ending a wrong answer ([bug 3](bugs/bug-03-outdated-voters.md)), and widens [bug 33](bugs/bug-33-restart-after-a-lost-region.md) |
+| In a bare quorum with too few referees, any voter's fast clock stops the calls that use the time, and not only the holder's | **Less available** there, and more so elsewhere. It is the recorded cost of ending a wrong answer ([bug 160](bugs/bug-160-ctx-now-after-a-freeze.md)), and part of [bug 224](bugs/bug-224-one-clock-step-stops-calls.md) |
 | Where referees decide, `ctx.now` assumes that most of the cluster's clocks are not slow | **A new assumption.** If the fast clock was the holder's, such a call used to wait |
 | The bound on old disks holds for the atlas too, and no running proxy may be cloned with its memory | Newly said, and needed before too. Neither stands in for a fix |
 
@@ -154,9 +154,9 @@ Again by somebody who wrote none of it: by reading, and by running the changed b
 
 | Change | Verdict |
 |---|---|
-| The Go test of [bug 252](bug-252-copies-share-a-slow-link.md) has moved, and is expected to fail | Justified: its fix caused [bug 263](bug-263-large-put-fails-with-a-silent-region.md), which is worse, and was undone. Its steps and bounds are the same, and the bug is a known issue again |
+| The Go test of [bug 252](bugs/bug-252-copies-share-a-slow-link.md) has moved, and is expected to fail | Justified: its fix caused [bug 263](bugs/bug-263-large-put-fails-with-a-silent-region.md), which is worse, and was undone. Its steps and bounds are the same, and the bug is a known issue again |
 | Its tests in Python and TypeScript are gone | **Less is shown.** The bug is open in all three clients, and only Go's test says so. Bug 263 too has a test only in Go. The two should come back, as expected failures or with the next fix |
-| `TestARepeatSucceedsThoughTheSetupIsFullAndTheIssuerDown` shortens both records before it repeats | Justified: that an unchanged record was refused was [bug 264](bug-264-full-setup-keeps-a-key.md). The repeat still meets a setup that refuses the same command under another ID |
+| `TestARepeatSucceedsThoughTheSetupIsFullAndTheIssuerDown` shortens both records before it repeats | Justified: that an unchanged record was refused was [bug 264](bugs/bug-264-full-setup-keeps-a-key.md). The repeat still meets a setup that refuses the same command under another ID |
 | `TestARushIsRationedAndWhatIsRefusedDoesNotRun` has two cases | Stricter. The new one is that of 5306b822, with the same load and demand |
 | The breakage "a hub vouches for its copy by itself" | Finer again, as the eighth check proposed |
 | The breakages "a few referees are enough to deny a freeze" and "a recovery ends with names that nobody was asked about" | They follow their lines. The first still lets one referee do |
@@ -166,7 +166,7 @@ Again by somebody who wrote none of it: by reading, and by running the changed b
 
 | Promise | Verdict |
 |---|---|
-| Most proxies, from more than the holder's region, must confirm the time, and no longer half | Stronger, since it assumes less of the clocks. **Less available**, which is the recorded cost of ending a wrong answer ([bug 256](bug-256-half-the-referees-confirm-a-frozen-time.md)) |
+| Most proxies, from more than the holder's region, must confirm the time, and no longer half | Stronger, since it assumes less of the clocks. **Less available**, which is the recorded cost of ending a wrong answer ([bug 256](bugs/bug-256-half-the-referees-confirm-a-frozen-time.md)) |
 | Bugs 67 and 103 are named beside bug 161, and a running proxy must not be cloned | Newly said there. Both bugs were open and known issues before, and this is no fix of them |
 | "A late fetch brings no key back" names one more test | Stronger |
 
@@ -189,8 +189,8 @@ Again by somebody who wrote none of it: by reading, by running the changed break
 |---|---|
 | `TestAProcedureCanDeleteBesideCallsThatAreRefused` shares its story with the new `TestAProcedureThatDeletesSoonGetsATrial` | As strict: it has the same load and 60 rounds. The new one allows 8 |
 | The breakage "a procedure that was refused gets no trial" names that story | Stricter. It breaks the same line, and is caught in a whole cluster again. The unit test still runs |
-| The Python and TypeScript tests of [bug 252](bug-252-copies-share-a-slow-link.md) are back | Their steps and bounds are those that were deleted. They show the bug now, and pass with the undone fix. Any other outcome than the bug's fails them. As with `knownbug.MayFail`, a pass is no error, so their marks must be taken off by hand |
-| New tests of [bug 263](bug-263-large-put-fails-with-a-silent-region.md) in all three clients | Stricter. Each fails with the undone fix |
+| The Python and TypeScript tests of [bug 252](bugs/bug-252-copies-share-a-slow-link.md) are back | Their steps and bounds are those that were deleted. They show the bug now, and pass with the undone fix. Any other outcome than the bug's fails them. As with `knownbug.MayFail`, a pass is no error, so their marks must be taken off by hand |
+| New tests of [bug 263](bugs/bug-263-large-put-fails-with-a-silent-region.md) in all three clients | Stricter. Each fails with the undone fix |
 | TypeScript's test of bug 263 shares its proxies' script with that of bug 270 | As strict: five silent proxies, and the same body and timeout |
 
 ## The scenario `recover`, at 8030be6f
@@ -216,7 +216,7 @@ No existing test lost a check. Limits, timing, workloads and seeds are the same,
 
 | Change | Verdict |
 |---|---|
-| The tests of [bug 252](bug-252-copies-share-a-slow-link.md) share their steps with new controls, in all three clients | Stricter. The expected failures have the same URLs, sizes and timeouts |
+| The tests of [bug 252](bugs/bug-252-copies-share-a-slow-link.md) share their steps with new controls, in all three clients | Stricter. The expected failures have the same URLs, sizes and timeouts |
 | TypeScript's `behindSilentProxies` also answers a watch | As strict: a write gets the same answer |
 | `suspects.has` is `suspects.Has`, in one test and one breakage | A new name only |
 | The transport's test cluster takes a logger | As strict |
@@ -232,16 +232,16 @@ No existing test lost a check. Limits, timing, workloads and seeds are the same,
 |---|---|
 | README, bug 289; `docs/recovery.md` | Proxies that `recover-atlas` named were to exit when the cut ends. Now both sides may run on and answer wrongly, and the operator must keep the named ones from starting. The bug is open and has its expected failure |
 | README, bug 191 | It now covers joins at the peer port, from hundreds of addresses. That has an expected failure too |
-| README, bug 252 | The fix of bug 278 widened it: puts of 96 and 105 kB that succeeded end as unknown. That is now [bug 294](bug-294-more-copies-on-a-slow-link.md), with an attempt and a test of its own |
-| `docs/recovery.md`, `incomplete` | After a lost successor, an absent name may be in no list, and `lost` may have names that lost nothing. The report says so, where it used to be silent ([bug 300](bug-300-a-lost-successor-takes-its-report-along.md)). What is left has no known issue and no expected failure |
-| `docs/recovery.md`, the time of a recovery | "About 20 seconds" is now minutes for a large shelf, as [bug 254](bug-254-recovering-a-large-shelf.md) had found |
+| README, bug 252 | The fix of bug 278 widened it: puts of 96 and 105 kB that succeeded end as unknown. That is now [bug 294](bugs/bug-294-more-copies-on-a-slow-link.md), with an attempt and a test of its own |
+| `docs/recovery.md`, `incomplete` | After a lost successor, an absent name may be in no list, and `lost` may have names that lost nothing. The report says so, where it used to be silent ([bug 300](bugs/bug-300-a-lost-successor-takes-its-report-along.md)). What is left has no known issue and no expected failure |
+| `docs/recovery.md`, the time of a recovery | "About 20 seconds" is now minutes for a large shelf, as [bug 254](bugs/bug-254-recovering-a-large-shelf.md) had found |
 | `docs/callers.md` | `issuer add` may be refused if the issuers change during its fetch |
-| `--tls-name` | A proxy with over 6 KiB of hosts no longer starts ([bug 298](bug-298-many-tls-names-break-links.md)) |
+| `--tls-name` | A proxy with over 6 KiB of hosts no longer starts ([bug 298](bugs/bug-298-many-tls-names-break-links.md)) |
 
 ## A home's room
 | Test or promise | Change |
 |---|---|
-| `TestAHomeThatReturnsWithLessMemoryWaitsForRoom` | Its steps and demands are the same. It is expected to fail ([bug 305](bug-305-a-home-returns-with-less-memory.md)), since its part of a fix caused [bug 303](bug-303-a-home-never-gets-its-shelf.md) and was undone |
+| `TestAHomeThatReturnsWithLessMemoryWaitsForRoom` | Its steps and demands are the same. It is expected to fail ([bug 305](bugs/bug-305-a-home-returns-with-less-memory.md)), since its part of a fix caused [bug 303](bugs/bug-303-a-home-never-gets-its-shelf.md) and was undone |
 | `docs/operations.md`, room | It no longer says that a proxy returns to its shelf only with room, which came with that part |
 
 ## From 748da103 to cad86041
@@ -254,14 +254,14 @@ No limit, timing, workload or seed has changed, nor any breakage, `audit/PROMISE
 | `sharedLink` takes the time of a transfer | As strict: the tests of bug 252 keep their 7 s |
 | `beating` and `streams` in Go, and `expectReturn` in TypeScript, can stall | As strict: only the new tests ask for that |
 | `TestAChainMayNotBeLargeInOtherWays` is new | It tests the limit of 4 KiB, which `TestAStrangersLargeCertificateIsNotKept` had ceased to cover |
-| `docs/operations.md` and the README on a home's room | **A weaker promise,** and no fix: [bug 305](bug-305-a-home-returns-with-less-memory.md) is open, with a failed attempt and an expected failure |
-| The README names [bug 294](bug-294-more-copies-on-a-slow-link.md) | No further weakening. It has a failed attempt, an expected failure and a control |
-| [Bug 69](bug-69-retry-after-a-recovery.md) records that `TestRecoveryUnderLoad` misses its limit by 30 s with `-recovery.first 31492013` | The test is not eased, but **that seed fails,** and is recorded only as a cost. It has no expected failure. The seeds that run by default are 1 to 6 |
+| `docs/operations.md` and the README on a home's room | **A weaker promise,** and no fix: [bug 305](bugs/bug-305-a-home-returns-with-less-memory.md) is open, with a failed attempt and an expected failure |
+| The README names [bug 294](bugs/bug-294-more-copies-on-a-slow-link.md) | No further weakening. It has a failed attempt, an expected failure and a control |
+| [Bug 69](bugs/bug-69-retry-after-a-recovery.md) records that `TestRecoveryUnderLoad` misses its limit by 30 s with `-recovery.first 31492013` | The test is not eased, but **that seed fails,** and is recorded only as a cost. It has no expected failure. The seeds that run by default are 1 to 6 |
 
 ## Python's expected failure
 | Test | Change |
 |---|---|
-| The Python test of [bug 252](bug-252-copies-share-a-slow-link.md) | It reported a skip, and is now an `expectedFailure`, so a pass is an error. Its URLs, sizes and timeouts are the same. To keep luck out, five puts in a row must get through, and the link's 0.5 s pass in 50 steps. A failure of the control, or any outcome but "unknown", is still a real one |
+| The Python test of [bug 252](bugs/bug-252-copies-share-a-slow-link.md) | It reported a skip, and is now an `expectedFailure`, so a pass is an error. Its URLs, sizes and timeouts are the same. To keep luck out, five puts in a row must get through, and the link's 0.5 s pass in 50 steps. A failure of the control, or any outcome but "unknown", is still a real one |
 
 Checked by somebody who did not write it, by reading and beside 40 busy loops on one core.
 
@@ -279,7 +279,7 @@ Checked by somebody who did not write it, by reading and beside 40 busy loops on
 ## An issuer's listing
 | Test | Change |
 |---|---|
-| `TestRegisteringAnIssuer` | The listing of a discovered issuer has the URL of its configuration, where it had that of its keys ([bug 333](bug-333-an-issuer-moves-its-keys.md)). The key that was found is demanded as before |
+| `TestRegisteringAnIssuer` | The listing of a discovered issuer has the URL of its configuration, where it had that of its keys ([bug 333](bugs/bug-333-an-issuer-moves-its-keys.md)). The key that was found is demanded as before |
 
 ## From 2780331b to 481267e9
 By somebody who wrote none of it, by reading alone. Python's test of bug 252 is judged above. No seed has changed, and no test has ceased to have to pass.
@@ -298,8 +298,8 @@ By somebody who wrote none of it, by reading alone. Python's test of bug 252 is 
 
 | Where | What is weaker |
 |---|---|
-| `docs/operations.md`, join tokens | While half of the roll is silent, one is confirmed without most proxies, and a recovery of the atlas may lose it. That is the cost of the fix of [bug 326](bug-326-no-join-token-after-a-large-region.md) |
-| `docs/recovery.md`, `inherited_from` | Old objects may be lost and in no list. The report now says so ([bug 321](bug-321-old-objects-in-no-list.md)) |
+| `docs/operations.md`, join tokens | While half of the roll is silent, one is confirmed without most proxies, and a recovery of the atlas may lose it. That is the cost of the fix of [bug 326](bugs/bug-326-no-join-token-after-a-large-region.md) |
+| `docs/recovery.md`, `inherited_from` | Old objects may be lost and in no list. The report now says so ([bug 321](bugs/bug-321-old-objects-in-no-list.md)) |
 | README, bugs 310, 311, 313 and 329 | They are open, and each has an expected failure |
 
 ## From 481267e9 to 14fcdd95
@@ -316,7 +316,7 @@ Somebody who did not write these two changes, or that of `TestRegisteringAnIssue
 
 | Test | Change |
 |---|---|
-| The operator of the recovery trials | It removes, by force, a survivor that was destroyed after the recovery began. The recovery no longer gives one up by itself ([bug 340](bug-340-a-survivor-restarts-during-its-recovery.md)). Faults, seeds and limits are the same |
+| The operator of the recovery trials | It removes, by force, a survivor that was destroyed after the recovery began. The recovery no longer gives one up by itself ([bug 340](bugs/bug-340-a-survivor-restarts-during-its-recovery.md)). Faults, seeds and limits are the same |
 | The checker of disks | It no longer takes a shelf's fewest voters from the plan of an ended shelf, whose voters are now its survivors. That would have asked for fewer disks |
 
 The wait for survivors also hid the breakage "a shelf is recovered without a frozen voter or the operator's word" from `TestRecoveryWaitsForAVoterThatItCanFreeze`. That test is unchanged.
@@ -338,7 +338,7 @@ Each verdict is by somebody who did not write the change, and mostly by reading.
 | What | What is no longer checked |
 |---|---|
 | The simulator's operator, `confirmForLostWitnesses` | It confirms disks when restarted voters wait for any dead or wiped proxy. So random seeds cannot see a wait for a proxy that should have been excused, and only `TestRestartedVotersWaitForNoProxyThatWasSilentBefore` can. It also hides the new wait of three voters that restart beside an unrelated death |
-| `TestAfterAPowerCutTheAtlasSpeaksForAMissingProxy` | Resuming without an operator while a proxy is missing. That promise was given up for [bug 3](bug-03-outdated-voters.md) |
+| `TestAfterAPowerCutTheAtlasSpeaksForAMissingProxy` | Resuming without an operator while a proxy is missing. That promise was given up for [bug 3](bugs/bug-03-outdated-voters.md) |
 | Six tests that now run at cluster version 1 | `TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk` has no counterpart at version 2, nor has the leaving proxy of `TestTheAtlasIsRecoveredByTwoProxiesThatAreUp` |
 | The three tests of bug 300 | After `recover-atlas`, what had moved from a successor in doubt is in no list. The report says `incomplete` |
 | `TestAWatchAtAProxyThatWasFrozenSaysStaleAtOnce`, `frozen-wall-watch` | With both clocks frozen they judge the watcher's lease, and not the proxy's own `stale` |
@@ -475,7 +475,7 @@ Each change was read by somebody who had not made it. All others were as strict.
 | Test | No longer demands |
 |---|---|
 | `TestShortAudit`, now on the newer checker | Nothing any more. It deploys amid its faults again, holds every call to those deploys, and demands that a doctored copy of its own record fails |
-| The lab's earliest time for a follow-up | That `ctx.now` lags by at most 0.5 s. It allows the promised 2 s ([why](first-runs-of-the-target.md#where-the-lab-was-wrong)) |
+| The lab's earliest time for a follow-up | That `ctx.now` lags by at most 0.5 s. It allows the promised 2 s ([why](runs/first-runs-of-the-target.md#where-the-lab-was-wrong)) |
 | `TestAFullProxySellsFirstAndRefusesBrowsing` | That reads wait twice as long as checkouts at the median. They must at p99, and checkouts' median has a limit of its own |
 | `TestABuyerIsAskedBackBeforeOthersAndBeforeSheGivesUp` | That buyers are asked back faster than others. Their own rate must be higher than it was |
 | `TestABacklogIsAskedBackAsFastAsRequestsAreLetIn` | At most half the pace. The rule has changed |
@@ -502,15 +502,15 @@ This goes up to d5a93777. Somebody who had not made them read the changes in bot
 
 | Test | Change |
 |---|---|
-| `TestHeadsInWholeRecordsLeaveAProxyToItsClients` | The mark of [bug 864](bug-864-large-heads-exceed-their-share.md), which let it fail, is gone. Its limit of 0.9 processors is unchanged |
+| `TestHeadsInWholeRecordsLeaveAProxyToItsClients` | The mark of [bug 864](bugs/bug-864-large-heads-exceed-their-share.md), which let it fail, is gone. Its limit of 0.9 processors is unchanged |
 | The tests of bugs 701 and 860 | Their marks are gone too |
 | `TestMergedSetsAreExposedIfEitherWas`, `TestSetsThatMergeStayExposed`, `TestACourierGetsItsBatchOnlyOnceItCompletesTheQuorum` | They make the same demands of objects' histories, since the table of sets is gone |
 | `TestAReceiptIsFoundWhileItsSpillHasYetToCommit` | It had ceased to reach a spill, and both its breakages survived. Its large writes now commit before the stall |
 | `TestAProcedureThatDeletesSoonGetsATrial`, `TestAProcedureCanDeleteBesideCallsThatAreRefused` | All proxies are full, where one follower was for under a second. A call that frees nothing must still be refused at the end |
 | `TestShortAudit`, and the audit's load | It deploys amid its faults, and doctors its record. Half of all attempts have `Fletch-Sent`. Judged only by their authors |
 | The audit's scenario `feed` | Its checks judge the record, and also demand each change once, as it was acknowledged. The copy is compared with the record's last reading, and not with fresh reads. Judged only by its author |
-| The tests of held plans | With its survivor given up, a held plan must now end with both logs' writes, where the better log had to go ([bug 417](bug-417-a-plan-in-doubt-hides-a-better-log.md)). A plan names the best log of each shelf. `TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog` now doctors the plan's sources as a planner of format 2 would name them, and has lost its case that gave up the better log |
-| `TestRealRestoredVotersStopAndSayWhy` | It starts over with a new cluster if its origin has become a voter, and the new value is served. It still passes only on a shelf that stops and says why ([bug 1281](bug-1281-a-tests-witness-becomes-a-voter.md)). Judged only by its author |
+| The tests of held plans | With its survivor given up, a held plan must now end with both logs' writes, where the better log had to go ([bug 417](bugs/bug-417-a-plan-in-doubt-hides-a-better-log.md)). A plan names the best log of each shelf. `TestAPlanIsHeldIfAPlanInDoubtHidesABetterLog` now doctors the plan's sources as a planner of format 2 would name them, and has lost its case that gave up the better log |
+| `TestRealRestoredVotersStopAndSayWhy` | It starts over with a new cluster if its origin has become a voter, and the new value is served. It still passes only on a shelf that stops and says why ([bug 1281](bugs/bug-1281-a-tests-witness-becomes-a-voter.md)). Judged only by its author |
 
 ## After 4fe11fcb
 A tester who had not made the change read each of these.
@@ -528,11 +528,11 @@ A tester who had not made the change read each of these.
 | `TestTheCrewAnswersAsTheServerDoes` | A connection's first request takes a new way | as strict: all four ways are compared |
 | `TestLongRequestsThatNeverEndKeepNoWatchOut` | Another probe | one of its three checks can no longer fail |
 | The stories of held plans | The better log's value must win | stricter, but version 2 has lost one case |
-| `TestAnOldDiskBringsBackNoValueWhoseDeleteFeedsHadDropped` | It runs `fletch erase` on real processes, where it had erased through version 0 itself | as strict for this release's command. That of 4fe11fcb still erases through 0, so the former test is back, for [bug 1545](bug-1545-an-old-command-erases-through-no-version.md) |
+| `TestAnOldDiskBringsBackNoValueWhoseDeleteFeedsHadDropped` | It runs `fletch erase` on real processes, where it had erased through version 0 itself | as strict for this release's command. That of 4fe11fcb still erases through 0, so the former test is back, for [bug 1545](bugs/bug-1545-an-old-command-erases-through-no-version.md) |
 | `TestAStopOfAllProxiesCountsTowardAFeedsKeep` | It tells one proxy how long it was stopped. A short stop under fast clocks must drop nothing | stricter, but no test shows that the server hands its file's time to the core |
 | `TestARecordThatItsFeedHasDroppedIsOwedNoLonger` | Keepers reply, at version 3. The record must be owed until it expires | stricter, but only for version 3 |
 | `TestTheLedgerAndTheQuestionsKeepTheirForm` | A reply has `clear_of` | as strict |
-| `TestAFullProxySellsFirstAndRefusesBrowsing` | It allows 605 ms for 440 | looser. The old limit stays as the expected failure of [bug 1352](bug-1352-checkouts-wait-longer-at-full-proxies.md) |
+| `TestAFullProxySellsFirstAndRefusesBrowsing` | It allows 605 ms for 440 | looser. The old limit stays as the expected failure of [bug 1352](bugs/bug-1352-checkouts-wait-longer-at-full-proxies.md) |
 | `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | At version 3, with two proxies in a region as before, a hold may take 2.5 regional round trips, for 1.5 | looser there, for the same cost. As strict at version 2, and in a new case with three proxies |
 | `TestAReplicaOfAForgottenTermSetsItsLogAsideBeforeASnapshot` | It is no longer expected to fail, and its disk now has a trace of the commit | the same demand in an easier case, which is that of a real proxy a second after the write. The case without a trace is neither mended nor tested |
 | `TestDamageBeforeTheLastWriteIsNoTornEnd` | Its count says 0, where it was removed | as strict, and still fails for its breakage. Unchanged, it could no longer have failed |
@@ -565,9 +565,9 @@ A tester who had not made the change read each of these.
 | `TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges` | It is no longer expected to fail, and also checks the position | stricter |
 | `TestAUserHasOnlyHerShareOfConnections` | Each connection beyond her share must announce its end and be closed, and none within it may announce one. Before, only her oldest had to be closed | stricter on her limit, under the new rule of bug 1200. It still fails for its breakage, and if a surplus connection stays open |
 | `TestARevertedBlockGoesOnWatchingItsPrices` | Tests in `allot_test.star` replace this expected failure | stricter: six mistakes for one, and three regions' charges after 5 s for one copy after a minute. Its own story passes too |
-| `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | This expected failure is gone. Tests in `api` demand that a user pays once for a key's lingering | not as strict: a new watch still ends that stream, as the manual allows. The harm, her spent rate, is tested without a browser. They missed [bug 1761](bug-1761-a-proxy-forgets-what-a-user-has-paid.md), which now has a test |
+| `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | This expected failure is gone. Tests in `api` demand that a user pays once for a key's lingering | not as strict: a new watch still ends that stream, as the manual allows. The harm, her spent rate, is tested without a browser. They missed [bug 1761](bugs/bug-1761-a-proxy-forgets-what-a-user-has-paid.md), which now has a test |
 | `TestAHeaderInAnotherCaseOrPlaceIsNoRow` | Both tables must stop the import with the error about a header, and there are four more | stricter |
-| `TestAPageWhoseJoinHasFailedSellsOnceItIsLiveAgain` | It waits for the admission before it changes the door ([bug 1920](bug-1920-a-test-raced-the-door.md)) | stricter: only that change can make the page live again |
+| `TestAPageWhoseJoinHasFailedSellsOnceItIsLiveAgain` | It waits for the admission before it changes the door ([bug 1920](bugs/bug-1920-a-test-raced-the-door.md)) | stricter: only that change can make the page live again |
 
 ### The tests of erasures, judged by somebody who wrote none of them
 Each was compared with its first form, and run with the rule that it guards taken out. Each then failed.
@@ -576,7 +576,7 @@ Each was compared with its first form, and run with the rule that it guards take
 |---|---|
 | `TestAnErasureWaitsForAReceiptThatMovesBetweenFirstLooks` | As strict. It has its first order of events and demand again. The receipt now arrives through the core's hook, as any that moves does. The eased form, which was handed the old shelf's note, is a test beside it |
 | `TestAnOldDiskBringsBackNoMisdatedChange` | Stricter. It has its first demand word for word, and two more |
-| The three of misdated changes that look once the dates have come | As strict on the erased value: the new rule for future dates would have let them pass without their own. They no longer demand that a change with an erased version is shown while its date is a day ahead. That is a real cost, which [bug 1485](bug-1485-an-old-disk-serves-a-misdated-change.md) states |
+| The three of misdated changes that look once the dates have come | As strict on the erased value: the new rule for future dates would have let them pass without their own. They no longer demand that a change with an erased version is shown while its date is a day ahead. That is a real cost, which [bug 1485](bugs/bug-1485-an-old-disk-serves-a-misdated-change.md) states |
 | `TestARecoveryRevivesNoValueWhoseErasureHasEnded` | As strict in what it demands, and it also reads the report. But it is handed the missed erasures, so it needs `TestOnlyADiskThatHasMissedAnErasureTellsARecoveryOfIt` beside it. No test covers the line of the server that joins the two. The case on real processes does, and passes |
 
 ## Made strict again
@@ -584,10 +584,10 @@ Unless a row says otherwise, nobody but their author has judged these yet.
 
 | Test | Change |
 |---|---|
-| `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` | It demanded 70% where its own costs allow 58% at most. `TestInASurgeADoorWorksAndRefusesTheRestQuickly` has the same doorway, costs and limit on refusals. It demands 54% at five times, and 70% at two and three times. All three are expected to fail, and [a changed door passes them](bug-1012-overload-outlasts-its-cause.md) |
-| `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | It is back beside its successors, as the expected failure of [bug 1902](bug-1902-a-new-watch-ends-a-stream-of-absent-keys.md) |
-| `TestBadCodeIsRevertedAndLaterChangesStay` | Three steps demanded [bug 1900](bug-1900-a-revert-splits-an-operation.md), and now say `--split`. A new one demands that the default changes nothing. Judged by somebody else: as strict, since all three keep their codes, words and values, and the default would give the old ones only by splitting a call. It no longer had a default run that reverts some keys and leaves others, or a default dry run. `TestARevertUndoesAllOfAnOperationOrNothing` has the first, and `TestALargeGroupIsRevertedInSteps` the second |
-| `TestARevertUndoesAllOfAnOperationOrNothing` | Its case "too many keys" demanded [bug 1970](bug-1970-a-revert-leaves-a-large-group.md), and now demands that all 17 are reverted. Two new cases demand no write if one of 17 has changed |
+| `TestAtFiveTimesItsCapacityADoorWorksAndRefusesTheRestQuickly` | It demanded 70% where its own costs allow 58% at most. `TestInASurgeADoorWorksAndRefusesTheRestQuickly` has the same doorway, costs and limit on refusals. It demands 54% at five times, and 70% at two and three times. All three are expected to fail, and [a changed door passes them](bugs/bug-1012-overload-outlasts-its-cause.md) |
+| `TestANewWatchEndsNoStreamOfOtherAbsentKeys` | It is back beside its successors, as the expected failure of [bug 1902](bugs/bug-1902-a-new-watch-ends-a-stream-of-absent-keys.md) |
+| `TestBadCodeIsRevertedAndLaterChangesStay` | Three steps demanded [bug 1900](bugs/bug-1900-a-revert-splits-an-operation.md), and now say `--split`. A new one demands that the default changes nothing. Judged by somebody else: as strict, since all three keep their codes, words and values, and the default would give the old ones only by splitting a call. It no longer had a default run that reverts some keys and leaves others, or a default dry run. `TestARevertUndoesAllOfAnOperationOrNothing` has the first, and `TestALargeGroupIsRevertedInSteps` the second |
+| `TestARevertUndoesAllOfAnOperationOrNothing` | Its case "too many keys" demanded [bug 1970](bugs/bug-1970-a-revert-leaves-a-large-group.md), and now demands that all 17 are reverted. Two new cases demand no write if one of 17 has changed |
 | `TestABackloggedHolderKeepsItsObjectsAndStaysReady` | Its flood is a function now, with the same messages and times |
 
 What the earlier sections list as weaker:
@@ -598,16 +598,16 @@ What the earlier sections list as weaker:
 | A leaving proxy in a recovery of the atlas, after version 1 | `TestTheAtlasIsRecoveredWhileOneOfItsLastVotersIsLeaving` |
 | `TestTheOnlyProxyThatIsUp…` after version 1 | Still lacking. A counterpart with five leavers could not recover its atlas: leavers do not count on the roll |
 | The seed of bug 373 | It runs again, and passes with `rushAllowance`. The allowance stays |
-| That low priority gives way outside a rush | The expected failure of [bug 1908](bug-1908-low-priority-gives-way-late.md) |
+| That low priority gives way outside a rush | The expected failure of [bug 1908](bugs/bug-1908-low-priority-gives-way-late.md) |
 | Floods of new connections on four cores | `TestNewConnectionsGetTwoCoresOfFour` |
-| The expected failures of bugs 43, 51 and 191 | The first must pass ([bug 1308](bug-1308-a-first-write-to-a-stranded-shelf-is-unknown.md)). The others are back, for bugs [1302](bug-1302-a-first-request-overruns-its-timeout.md) and [1301](bug-1301-copied-hellos-shut-newcomers-out.md) |
-| The wait that `confirmForLostWitnesses` hides | The expected failure of [bug 1305](bug-1305-restarted-voters-wait-for-an-unrelated-proxy.md). Random seeds still cannot see a needless wait |
+| The expected failures of bugs 43, 51 and 191 | The first must pass ([bug 1308](bugs/bug-1308-a-first-write-to-a-stranded-shelf-is-unknown.md)). The others are back, for bugs [1302](bugs/bug-1302-a-first-request-overruns-its-timeout.md) and [1301](bugs/bug-1301-copied-hellos-shut-newcomers-out.md) |
+| The wait that `confirmForLostWitnesses` hides | The expected failure of [bug 1305](bugs/bug-1305-restarted-voters-wait-for-an-unrelated-proxy.md). Random seeds still cannot see a needless wait |
 | Those of bugs 224 and 161, and the lab's 2 s for `ctx.now` | Unchanged. They follow bounds that the guarantees state |
-| Those of bugs 342 and 862, and the collector's test | Unchanged. A pair that no single detour joins is [bug 1913](bug-1913-two-detours-in-a-row.md) |
+| Those of bugs 342 and 862, and the collector's test | Unchanged. A pair that no single detour joins is [bug 1913](bugs/bug-1913-two-detours-in-a-row.md) |
 | Porcupine, and rushes amid a split, a drain or wrong clocks | Still lacking in the audit |
 | A Spin model of a recovery or of the atlas's quick change of voters; a browser at a full lobby; a run on 1,000 machines | Still lacking |
-| `TestRegionLossThenOneRestartCanBeRecovered` | Since [bug 1551](bug-1551-one-restart-without-a-fourth-voter.md) it runs at two versions. At version 3 the lost proxies are removed after the restart | as strict at version 2, but version 3 had lost the first order of events. That is back, and demands that nothing stops. The other cases now also demand that the atlas had stopped. Judged by the author of those two additions |
-| `TestNothingIsAnsweredBeforeItCommits` | Its read waits for a pause in the holder's messages, and has the same 25 ms. Just after one, a read's heartbeat keeps a gap by design, and the fix of [bug 1720](bug-1720-a-move-has-no-witness-of-its-giver.md) had shifted the phase |
+| `TestRegionLossThenOneRestartCanBeRecovered` | Since [bug 1551](bugs/bug-1551-one-restart-without-a-fourth-voter.md) it runs at two versions. At version 3 the lost proxies are removed after the restart | as strict at version 2, but version 3 had lost the first order of events. That is back, and demands that nothing stops. The other cases now also demand that the atlas had stopped. Judged by the author of those two additions |
+| `TestNothingIsAnsweredBeforeItCommits` | Its read waits for a pause in the holder's messages, and has the same 25 ms. Just after one, a read's heartbeat keeps a gap by design, and the fix of [bug 1720](bugs/bug-1720-a-move-has-no-witness-of-its-giver.md) had shifted the phase |
 | `TestARestoreSendsAShelfNoMoreThanItsWindow` | It restores through a proxy that is not the holder. One time in six the random one was, and no piece crossed a link |
 | `TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks` | It is still expected to fail. A write that ends as unknown now counts as its symptom, like one that waits |
 | `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | Two seconds of checkouts follow its phases, and it demands the same. Shoppers think for a second, so seats that were freed and held again in the last one could never be sold. After the fix of bug 1720, two were |
@@ -628,7 +628,7 @@ What the earlier sections list as weaker:
 ### Six of the last changes, judged by somebody else
 | Test | Verdict |
 |---|---|
-| `TestBracketsNestAsDeepAsTheReferenceSays` | It asks for less than the expected failure that it replaces: 75 brackets, not 500. So [bug 1625](bug-1625-brackets-nest-less-than-the-limit.md) corrected a document, and no module gained. It holds that limit from both sides, and real proxies agree |
+| `TestBracketsNestAsDeepAsTheReferenceSays` | It asks for less than the expected failure that it replaces: 75 brackets, not 500. So [bug 1625](bugs/bug-1625-brackets-nest-less-than-the-limit.md) corrected a document, and no module gained. It holds that limit from both sides, and real proxies agree |
 | `TestAUserCanDoOnlyWhatAModuleAllows` | As strict. It demands the same subject and claim, and the audience too |
 | `TestSlowFloatsAreParsedAsStrconvDoes` | Stricter. It keeps all earlier numbers, and lets the parser decline fewer. It caught four breakages of rounding and ranges |
 | `TestAPageWhoseJoinHasFailedSellsOnceItIsLiveAgain` | As strict. It still fails without the fix of bug 1244 |
@@ -680,11 +680,11 @@ These were changed by the same reviewer, and have not been judged by another.
 | Test | Change |
 |---|---|
 | `TestTheLastReleasesClusterTakesARestoreOnceItIsRaised` | It waits until the status shows the new release on every proxy. A cluster can count as settled by reports from before a restart, and would then refuse the rise. That was read in the code, and not seen |
-| `TestMessagesGoAroundABrokenPair` | It is the same test, but runs on an idle machine, because of [bug 1912](bug-1912-a-starved-proxy-drops-messages.md) |
+| `TestMessagesGoAroundABrokenPair` | It is the same test, but runs on an idle machine, because of [bug 1912](bugs/bug-1912-a-starved-proxy-drops-messages.md) |
 
-`TestFletchTestAnswersAsAClusterDoes` now gives its user `aud`, `iat` and `exp`, as it already gave her `iss`. Since the fix of [bug 1626](bug-1626-a-rule-cannot-see-the-audience.md) a cluster shows those claims, and `fletch test` has only the claims that a test gives. The comparison is as exact as before.
+`TestFletchTestAnswersAsAClusterDoes` now gives its user `aud`, `iat` and `exp`, as it already gave her `iss`. Since the fix of [bug 1626](bugs/bug-1626-a-rule-cannot-see-the-audience.md) a cluster shows those claims, and `fletch test` has only the claims that a test gives. The comparison is as exact as before.
 
-A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPair` among the quiet tests. Its body is the same, but it no longer runs beside other tests or under the race detector, so its conditions are easier. The expected failure of [bug 1912](bug-1912-a-starved-proxy-drops-messages.md) shows what it hit there. The changes to the restore into a raised cluster and to the test of bug 1914 are stricter.
+A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPair` among the quiet tests. Its body is the same, but it no longer runs beside other tests or under the race detector, so its conditions are easier. The expected failure of [bug 1912](bugs/bug-1912-a-starved-proxy-drops-messages.md) shows what it hit there. The changes to the restore into a raised cluster and to the test of bug 1914 are stricter.
 
 ## The tests of bugs 1801 and 1941, judged by somebody else
 | Test | Verdict |
@@ -695,7 +695,7 @@ A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPa
 ## The tests of marks in the logs, judged by somebody else
 | Test | Verdict |
 |---|---|
-| `TestRestartedVotersAreRecoveredWithTheShelfOnOldDisks` | Stricter. It replaces a story with the same fault, which demanded that the giver go on: [bug 2100](bug-2100-an-id-runs-twice-after-a-recovery.md). It fails without rule 3. That a sound shelf is spared is now in `TestRestartedVotersThatAreConfirmedOutlastTheRecoveryOfAShelfOnOldDisks` |
+| `TestRestartedVotersAreRecoveredWithTheShelfOnOldDisks` | Stricter. It replaces a story with the same fault, which demanded that the giver go on: [bug 2100](bugs/bug-2100-an-id-runs-twice-after-a-recovery.md). It fails without rule 3. That a sound shelf is spared is now in `TestRestartedVotersThatAreConfirmedOutlastTheRecoveryOfAShelfOnOldDisks` |
 | `TestAParcelWaitsForNoWitnessAndItsGiverStillStops` | As strict, after one addition. It replaces a story that pinned an express parcel's wait, and demands what that wait was for. Two of its three cases fail without marks in the logs. It no longer checked that a parcel went by express, and now does again |
 | `TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne` | As strict for safety: four cases fail without the wait at version 3. Requests need no longer queue behind a parcel, which only saved time. But no story played that wait any more, so `TestAnObjectThatAVoterPullsLeavesAWitnessOutsideItsGiver` now runs at version 3 too, and fails without it |
 | `TestExpressParcelsKeepTheirOrderAndTellOfNoGiveWithoutAWitness` | Rightly deleted. No parcel is trimmed, and at version 3 each waits for the mark that covers all its gives. Nothing tests the order in which waiting parcels leave, but the network may change that anyway |
@@ -705,12 +705,12 @@ A reader who did not write it checked the move of `TestMessagesGoAroundABrokenPa
 `TestARecoveryThatIsReviewedRevivesNothingUntilItIsApproved` now also repeats a command that is told to "ask again if it is meant". That refusal is right if the atlas has called the shelf stranded since the command began, and the test already repeated one that came earlier still. All its demands are the same. Nobody else has judged this change.
 
 ## The tests of erasures and dates
-A reader who did not write them found these as strict, but for one loss. With `TestAnOldDiskBringsBackNoMisdatedChange` went the demand that an entry with dates hide a change of the future, and [bug 2280](bug-2280-an-upgrade-uncovers-an-erased-value.md) came in.
+A reader who did not write them found these as strict, but for one loss. With `TestAnOldDiskBringsBackNoMisdatedChange` went the demand that an entry with dates hide a change of the future, and [bug 2280](bugs/bug-2280-an-upgrade-uncovers-an-erased-value.md) came in.
 `TestAnErasureOfAnEarlierReleaseStillHidesAFutureDate` demands that again. The test of bug 1486 is weaker than its expected failure by design, since its consumer tells its clock, and another test pins that bound.
 
 | Test | Change |
 |---|---|
-| `TestAnOldDiskBringsBackNoErasedValueWhateverItsDate` | It replaces the tests of notes of wrong dates. Those demanded that an erased version be shown at other dates, which was [bug 1930](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md) |
+| `TestAnOldDiskBringsBackNoErasedValueWhateverItsDate` | It replaces the tests of notes of wrong dates. Those demanded that an erased version be shown at other dates, which was [bug 1930](bugs/bug-1930-no-proxy-has-a-note-of-a-wrong-date.md) |
 | `TestAnErasureThatHasEndedHidesNoLaterValue` | Its key now has a last version, below the later value's. The demand is the same |
 | `TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne` | It is the expected failure of bug 1486, with a consumer that tells its clock |
 | `TestAnErasedKeyIsInNoProxysMemory` | It joins the expected failure of bug 1300 and the test of a rolling restart. The command has more time, since it now includes the restarts |
@@ -720,9 +720,9 @@ These are judged [below](#the-tests-of-the-windows-and-the-last-changes-judged-b
 
 | Test | Change |
 |---|---|
-| The seeds' handicaps | One begins only after a dead proxy's last late report: [bug 2281](bug-2281-a-handicap-met-the-storms-last-fault.md). Its limits are the same |
-| The seeds' check of full memory | It knows a value's size across calls that change only its digits: [bug 2282](bug-2282-a-shrinking-put-after-a-call.md) |
-| Upgrades without faults | The operator confirms their reboots, as she does amid faults: [bug 2283](bug-2283-nobody-confirmed-an-upgrades-reboots.md) |
+| The seeds' handicaps | One begins only after a dead proxy's last late report: [bug 2281](bugs/bug-2281-a-handicap-met-the-storms-last-fault.md). Its limits are the same |
+| The seeds' check of full memory | It knows a value's size across calls that change only its digits: [bug 2282](bugs/bug-2282-a-shrinking-put-after-a-call.md) |
+| Upgrades without faults | The operator confirms their reboots, as she does amid faults: [bug 2283](bugs/bug-2283-nobody-confirmed-an-upgrades-reboots.md) |
 | `TestAnErasureOfAnEarlierReleaseKeepsToItsDates` | It looks once its dates have come, since those of the future are hidden again |
 
 ## The gate, in place of the door
@@ -742,7 +742,7 @@ These are judged [below](#the-tests-of-the-windows-and-the-last-changes-judged-b
 |---|---|
 | The simulator's check of pages from leaders (`lacksConfirmed`) | Sound. It demands what the documents promise, and other writes stay owed. With followers' ends taken for leaders', it fails 40 of 60 seeds of `--feeds`. With no proof of a leader's end it fails 5. It does not count a write as confirmed when only a reader has seen it |
 | `TestAThawedMajorityAnswersOnlyARequestWhoseDateHidesTheFreeze`, `TestAWriteIsLostOnlyWithSnapshotsAndNoWitness` | Sound for the bounds, and no fix of them. The first case of each is the old expected failure's fault, and now demands the old value. The other cases take away one condition each, and keep the old demand |
-| `TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused` | Stricter for the clients, since it reads the stored value. Without an ID it pins the bound. It had no copy that comes after the refusal, and so missed [bug 2320](bug-2320-a-late-copy-runs-after-a-restart.md) |
+| `TestAWriteThatAHiddenServerSendsTwiceIsNeverCalledRefused` | Stricter for the clients, since it reads the stored value. Without an ID it pins the bound. It had no copy that comes after the refusal, and so missed [bug 2320](bugs/bug-2320-a-late-copy-runs-after-a-restart.md) |
 | The simulator's operator confirms rebooted disks | Sound for safety, since she confirms no stale disk. But below version 4, seeds no longer show that a power cut needs nobody, and the changelog says that it does need her. She does not look at the version, so only the stories would show a reboot that counts as a copy at version 4 |
 | Bugs 1903 and 1904 | Their limits and workloads are unchanged. The timed simulator now charges 15 µs for a refusal, where it charged 55. Both pass with 55 too |
 | Bug 1352 | Its limits are unchanged, but it passes only with that lower charge, and real refusals take 29 to 36 µs. With 29, 36 or 55 the median holds, at 350 to 392 ms. The checkouts' p99 is then that of reads, where the test allows half |
@@ -762,7 +762,7 @@ These verdicts come from reading the changes, unless they name a breakage that w
 | Four tests of `lab/watchers/exit_test.go`, five of `client/watch_test.go` | As strict: the same times and demands, on a fake clock. Two no longer skip under `-short`. They no longer cross a socket, which the end-to-end tests do |
 | Python's test of the lease | **Looser.** It passed with a lease that lasts ten times too long, and with a watch that waits ten times its lease. `test_lease.py` now demands both lengths exactly, and fails for each |
 | `TestTheTimeInWhichABodyArrivesCountsAgainstTheTimeout` | As strict. The core must still get 150 ms less than the timeout. A minute is just the most that a request may ask for, so no cap hides a fault |
-| `id_runs_twice.py`, without [bug 1750](bug-1750-a-staged-loss-did-not-always-happen.md)'s retry | Stricter: the same verdict with no second chance, and the recovery must exit with 0 |
+| `id_runs_twice.py`, without [bug 1750](bugs/bug-1750-a-staged-loss-did-not-always-happen.md)'s retry | Stricter: the same verdict with no second chance, and the recovery must exit with 0 |
 | `leave_on_kubernetes.py`, `old_machines_return.py` | Stricter on safety: all 300 writes must succeed, and the members' IDs are compared. Each last read may now be repeated for 20 s, so a brief refusal passes. A missing object does not |
 | `undialable_proxy.py` | Looser in time only. Each worker has 60 s for five more calls, where it needed one in the last 3 s. The demand on repairs is the same |
 | `dead_name_server.py`, `network_faults.py`, `remove_stranded_voter.py`, `slow_rebuild.py`, `memory_at_start.py` | As strict. Their verdicts' limits stand, and their steps wait for what they had assumed |
@@ -798,4 +798,4 @@ These verdicts come from reading the changes, unless they name a run.
 | `TestARecoveryThatIsReviewedRevivesNothingUntilItIsApproved` | As strict. It repeats only a refusal that says to ask again, and fails if that lasts |
 | `TestAnErasureOfAnEarlierReleaseKeepsToItsDates` | The same four demands, two days later. Dates of the future have a test of their own, which demands that more is hidden |
 | `TestAStateThatItsShelfContradictsGoesStale` | Stricter: a version alone after a gap must now stay stale. Each case also checks that a read asks for the value just when the feed is stale |
-| The two tests of the note's moving date | Their successors are stricter: real proxies must stop, and a case that was the bound must now be a copy. They had no failed write, and so missed [bug 2360](bug-2360-a-failed-write-makes-a-copy.md) |
+| The two tests of the note's moving date | Their successors are stricter: real proxies must stop, and a case that was the bound must now be a copy. They had no failed write, and so missed [bug 2360](bugs/bug-2360-a-failed-write-makes-a-copy.md) |

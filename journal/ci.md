@@ -1,7 +1,7 @@
 # CI in 15 minutes
 
 ## The problem
-Three changes of four were refused by `.ci/run`, the gate, which took 28 minutes. One was for formatting, which takes a second to check, one for a race in a test's set-up ([bug 1750](bug-1750-a-staged-loss-did-not-always-happen.md)), and one for a timed verdict.
+Three changes of four were refused by `.ci/run`, the gate, which took 28 minutes. One was for formatting, which takes a second to check, one for a race in a test's set-up ([bug 1750](bugs/bug-1750-a-staged-loss-did-not-always-happen.md)), and one for a timed verdict.
 And `make test` took 20 minutes on two cores, where the README promises ten.
 
 ## What we do
@@ -52,7 +52,7 @@ The first such run hung in all tests of balancers. A job in the background ignor
 **One test runs alone.** `TestATableEqualsABackupAfterARoughDay` passed while it ran late. Once it started first, beside nine others and the other lanes' compilers, it failed in two runs of two.
 Its twelve proxies need 2.9 cores, and got 1.7. They answered under a tenth of the load, and the lab could not find the holder that it was to wipe. No answer was wrong.
 We suspected the new windows, which had landed in between. But on two crowded cores, from the 10th to the 25th second, 86c36ac3 answered 450 to 1,200 a second, the gate alone 190 to 1,900, and the gate with the windows 990 to 2,250, and then 94 (one run each).
-So it is [bug 1012](bug-1012-overload-outlasts-its-cause.md) on shared cores, which stays open. The test is unchanged, and `.ci/alone.txt` gives it the processors that it had before the lanes were packed.
+So it is [bug 1012](bugs/bug-1012-overload-outlasts-its-cause.md) on shared cores, which stays open. The test is unchanged, and `.ci/alone.txt` gives it the processors that it had before the lanes were packed.
 
 ## Waiting for states
 The operators' scripts slept between their steps. They now wait for what each sleep stood for. To see that they still bite, we ran five against a build with four guards taken out.

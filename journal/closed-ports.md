@@ -106,7 +106,7 @@ The election of the first row was a lucky one: a handover takes 1.5 s to come ab
 ## Faults that other timing brought out
 Each was there before, and showed once reports and ticks had moved.
 
-- [Bug 700](bug-700-a-held-up-heartbeat-told-the-time.md).
+- [Bug 700](bugs/bug-700-a-held-up-heartbeat-told-the-time.md).
 - Two recoveries of the atlas that began together each got the turn at half of the proxies, until both timed out. The one at the older proxy now goes first.
 - Proxies that the atlas calls absent did not tell each other of outages.
 - A proxy whose hub was silent could poll the others a tick after its lease on the atlas had ended.

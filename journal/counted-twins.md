@@ -2,7 +2,7 @@
 
 ## The problem
 At 86c36ac3, at least 30 tests of the gate judged real time or rates. A change could be refused for a busy machine, and noise could hide a defect:
-[bug 1350](bug-1350-ranges-cost-twice-their-charge.md) passed at 0.81 cores, and failed at 0.96. Most of them needed an idle machine, which added six minutes to each run.
+[bug 1350](bugs/bug-1350-ranges-cost-twice-their-charge.md) passed at 0.81 cores, and failed at 0.96. Most of them needed an idle machine, which added six minutes to each run.
 
 ## The rule
 A verdict in the gate may not depend on the machine's speed. A test gets there in one of four ways:

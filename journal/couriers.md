@@ -4,7 +4,7 @@
 Regional checkouts were within a few milliseconds of their floor, but Halden asks about the slowest 1% of *all* checkouts. One in
 twenty is remote, so those are the farthest fifth of the remote ones: 242 ms at 400 proxies, of which about 186 is the round trip. The
 rest is two commits, one at home before the cart leaves and one at the event before the answer does. A hot sale's checkouts nearly all
-pay both. [full-scale.md](full-scale.md) had said that only the first could go, and only by making every shelf a partner of every other.
+pay both. [full-scale.md](runs/full-scale.md) had said that only the first could go, and only by making every shelf a partner of every other.
 
 ## Options
 All but the last were rejected on paper.
@@ -68,7 +68,7 @@ sync. On a machine that is full that probably costs some throughput, though the 
 before operations per core, and at the peak's mix they cost nothing that we can measure.
 
 The other price is paid by reads of objects that are being written from abroad, which wait for up to one commit. At the peak that does not show in the p99 of
-regional reads. At [a core's full capacity](capacity.md) their p99 goes from under 30 ms to 95. Not tried: doing without a
+regional reads. At [a core's full capacity](runs/capacity.md) their p99 goes from under 30 ms to 95. Not tried: doing without a
 courier when its object has many local readers.
 
 ## Wrong guesses

@@ -1,7 +1,7 @@
 # Dated requests
 
 ## The problem
-[Bug 67](bug-67-frozen-majority.md): a shelf's majority is frozen with all its clocks, the shelf is recovered, and the majority thaws while cut off. It served for the rest of its permit.
+[Bug 67](bugs/bug-67-frozen-majority.md): a shelf's majority is frozen with all its clocks, the shelf is recovered, and the majority thaws while cut off. It served for the rest of its permit.
 An expected failure showed it on every run. We had a proof that nothing could be done. It assumed that the voters see nothing from outside the freeze, and forgot the request.
 
 ## Where the date comes from
@@ -50,7 +50,7 @@ For those it comes first, and replies from shelves that the atlas calls lost are
 
 ## Watches
 A watch has no request to date, so its proxy's clock stands in. Our first guess was that checking the holder's answers would do. The simulator's checker then caught an old state that came along the tree, from a thawed proxy whose own check had gone by its own old clock.
-So states that are passed on carry their sender's time and atlas. A watch whose own proxy was frozen is [bug 161](bug-161-late-stale-after-a-freeze.md).
+So states that are passed on carry their sender's time and atlas. A watch whose own proxy was frozen is [bug 161](bugs/bug-161-late-stale-after-a-freeze.md).
 
 ## Messages
 We first gated only answers, and wrote the messages of a thawed shelf into the bound. A tester showed what that meant: a call got 504, and its order reached the warehouse, even with a revoked token.
@@ -72,6 +72,6 @@ Those rules still matter, at cluster version 1 and for a client that was frozen 
 - An undated one waits as above, and causes up to four heartbeats, shared by all that come within 4 ms. That is curl, the first release's clients, and each client's first request.
 - A message leaves one such round trip later. A backlog shares one proof.
 - While a voter of its shelf is missing, a proxy with undated clients or new messages pings every proxy: at most four times a second among 400.
-- With neither a whole shelf nor most proxies, an undated request is not served, and so a new client never learns the time. A tester met that with half of the proxies down. Since [bug 289](bug-289-two-clusters-outlast-the-cut.md) such a side serves nobody.
+- With neither a whole shelf nor most proxies, an undated request is not served, and so a new client never learns the time. A tester met that with half of the proxies down. Since [bug 289](bugs/bug-289-two-clusters-outlast-the-cut.md) such a side serves nobody.
   What is left is a proxy that reaches the atlas's leader, but neither most proxies nor all voters of its shelf.
 - None of this holds before cluster version 2.

@@ -2,7 +2,7 @@
 
 ## The problem
 A tester dropped all packets between the two proxies of a region. Calls stalled at all eight proxies of the cluster, for up to 43 s, and the status showed nothing: both shelves kept their quorums.
-[Bug 342](bug-342-an-operation-spans-a-cut.md) was the same between regions. Where only packets over 1,400 bytes vanished, even single reads stalled for 25 s.
+[Bug 342](bugs/bug-342-an-operation-spans-a-cut.md) was the same between regions. Where only packets over 1,400 bytes vanished, even single reads stalled for 25 s.
 
 The route had the wrong input. It kept to a direct link however long that was overdue, since "going around a slow target would not make it faster". That takes a silent link for a silent proxy.
 

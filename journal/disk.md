@@ -46,7 +46,7 @@ The watchdog counts its own ticks instead of reading a clock. Otherwise a proxy 
 would wake up and blame its disk.
 
 ## Damage near the log's end
-Bugs [5](bug-05-lost-end-of-log.md), [6](bug-06-forged-log-records.md), [7](bug-07-damaged-manifest.md) and [70](bug-70-first-log.md) later showed that this was not enough.
+Bugs [5](bugs/bug-05-lost-end-of-log.md), [6](bugs/bug-06-forged-log-records.md), [7](bugs/bug-07-damaged-manifest.md) and [70](bugs/bug-70-first-log.md) later showed that this was not enough.
 
 We had trusted `FormatWALSyncChunks` to tell damage from a torn write: each chunk says how far the log was synced when it was written.
 But a flipped bit near the end passed for a tear, and the synced writes after it were dropped. Pebble 2.1.7's source shows two reasons. It

@@ -1,6 +1,6 @@
 # Which refusals to doubt
 
-**The problem.** A proxy takes its own address in `Host` for a sign that nothing can have sent a write twice. A server that rewrites `Host` and resends defeats that, so a write that has run can be called refused ([bug 350](bug-350-resent-write-called-refused.md), and bug 1170 for what is left).
+**The problem.** A proxy takes its own address in `Host` for a sign that nothing can have sent a write twice. A server that rewrites `Host` and resends defeats that, so a write that has run can be called refused ([bug 350](bugs/bug-350-resent-write-called-refused.md), and bug 1170 for what is left).
 
 **What was built.** For a write with an ID, `Host` counted only beside `Fletch-Target`, whose senders check `sure_for`. Any other sender got `unknown`, unless it sent `Fletch-No-Resend`. Through real nginx, curl with an ID was then never told `refused` falsely.
 

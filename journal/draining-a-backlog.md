@@ -77,7 +77,7 @@ The code before all changes had 1.6, 1.6 and 2.8 s in those three seeds. There t
 - **Keeping a window shut until a new leader has answered.** That leader works off a whole window before its first answers have committed, and then idles.
 - **Turns at the whole pace at the door.** Those who returned filled the proxy by themselves, so all who came for the first time were too many, and a backlog drained by only 1,000 a second (noisy).
 - **A larger least quota at the door,** 16 for 4. On a slow simulated proxy, checkouts took 483 ms against 394. Four times as many refusals in a poll gained in one noisy pair, and not in two others.
-- **That `rough-day` had become slower by overload.** Since [bug 395](bug-395-a-witness-that-joined-after-the-copies.md), nothing is elected for 5 s after all proxies have restarted. So killing them for 3 s is an outage of 10 s.
+- **That `rough-day` had become slower by overload.** Since [bug 395](bugs/bug-395-a-witness-that-joined-after-the-copies.md), nothing is elected for 5 s after all proxies have restarted. So killing them for 3 s is an outage of 10 s.
 
 ## What is left
 - **Goodput can still collapse, far past the capacity of the processors.** Copies, their handshakes and refusals then take nearly all the time. Nothing bounds their sum, and on shared cores the holder gets no more than any proxy that only refuses.

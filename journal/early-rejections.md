@@ -6,7 +6,7 @@ Stock bounds a sale's successes, but not its rejections. Each rejection carried 
 ## The options
 | | |
 |---|---|
-| a copy of "sold out" in each region, under a lease | rests on clocks, which [bug 8](bug-08-frozen-holder.md) ruled out, and makes each released seat wait |
+| a copy of "sold out" in each region, under a lease | rests on clocks, which [bug 8](bugs/bug-08-frozen-holder.md) ruled out, and makes each released seat wait |
 | [allotments](allotments.md) | the shop must be written for them |
 | the origin rejects on a fresh read | leaves no receipt, so a copy at another proxy could succeed |
 | **the cart's shelf rejects on a fresh read** | chosen. [rejections.go](../internal/core/exec/rejections.go) has the argument |

@@ -24,7 +24,7 @@ A proxy that was away has feed files with the values, and would serve them and g
 Keeping each for as long as its feeds keep changes would put a week of customers' keys into every atlas.
 
 ## A ledger of the erasures that are done
-"Every proxy has done it" is true only of the disks of that moment. An older copy of a disk brought values back ([bug 1040](bug-1040-old-disk-serves-erased-value.md)), and so did an older cut ([bug 1011](bug-1011-snapshot-serves-erased-value.md)).
+"Every proxy has done it" is true only of the disks of that moment. An older copy of a disk brought values back ([bug 1040](bugs/bug-1040-old-disk-serves-erased-value.md)), and so did an older cut ([bug 1011](bugs/bug-1011-snapshot-serves-erased-value.md)).
 
 | Option | |
 |---|---|
@@ -37,7 +37,7 @@ Those erasures are then done on its own files. The proxy that makes a page masks
 
 We first masked by key and version alone. But the API takes any `through_version`, and one that was too high would have hidden the key's later values for good. Nobody knows an absent key's last version, so it cannot be refused.
 So an entry covers only the cuts from before it was done, and the changes that are dated before then. That left a way back for a value: an old disk, and clocks that had dated its write beyond the erasure's end.
-The premise was wrong: a watch of an absent key tells its last version. So entries [go by versions again](bug-1930-no-proxy-has-a-note-of-a-wrong-date.md).
+The premise was wrong: a watch of an absent key tells its last version. So entries [go by versions again](bugs/bug-1930-no-proxy-has-a-note-of-a-wrong-date.md).
 
 A cluster that has never erased anything pays nothing. In others, a start puts one question to every proxy, and that proxy's pages wait for the answers: 2 s if one is silent. Each page is decoded once more.
 A full ledger has 16,384 keys, about 2 MB with keys of usual length, and is written whole after each scrub for an erasure.
@@ -64,4 +64,4 @@ So the promise would take a debugging switch of the runtime, new connections for
 Stacks and saved registers would remain. No part of that was kept, since 59 copies betray an address as well as 450 do.
 
 A new process is the only thing that is certain. A proxy could restart itself after each scrub, but 400 of them would then hand over a shelf and drop their watchers every four seconds, during sales too.
-So the operator chooses the time: [`erase --wait` restarts them](bug-1300-erased-values-stay-in-memory.md). That is enough, since no file and no peer brings the value back.
+So the operator chooses the time: [`erase --wait` restarts them](bugs/bug-1300-erased-values-stay-in-memory.md). That is enough, since no file and no peer brings the value back.

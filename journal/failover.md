@@ -1,6 +1,6 @@
 # Failover: two deaths in a row, and a region's work on its neighbour
 
-Since [bug 8](bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
+Since [bug 8](bugs/bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
 
 ## Where it began
 The first holder-loss run stalled for 2.5 to 2.8 s, though a shelf had a new leader after 1.35 s. The rest was requests that nobody

@@ -4,7 +4,7 @@ Three more attacks by a crowd of [valid accounts](valid-accounts.md), each withi
 In the first two, a request cost far more than the one request that it counted for. In the third, a client chose its own place in line.
 
 All figures are of one run each, of 20 s, with five regions of three, on a machine of 32 cores that was busy with other work (a load of 15 to 67). Before is c4de399, and after is e74266f.
-[The reports](reports/attacks/README.md#fair-shares) have the rest. Waits are p99 in ms, alone and then under attack. They vary with the machine's load by a factor of two or more.
+[The reports](runs/reports/attacks/README.md#fair-shares) have the rest. Waits are p99 in ms, alone and then under attack. They vary with the machine's load by a factor of two or more.
 
 ## Made-up keys
 Each of 300 accounts watches 64 keys that do not exist. To judge that, the lab first has the same accounts read made-up keys at their full rates. The watches may cost no more.

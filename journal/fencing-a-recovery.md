@@ -1,7 +1,7 @@
 # Fencing a recovery
 
-Since [bug 67](bug-67-frozen-majority.md), a permit ends with its term or with a jump of a clock, and its grantor first asks its own quorum. Requests are [dated](dated-requests.md) too.
-Since [bug 34](bug-34-no-permit-without-the-atlas.md), most proxies can give a permit, and a recovery waits for them.
+Since [bug 67](bugs/bug-67-frozen-majority.md), a permit ends with its term or with a jump of a clock, and its grantor first asks its own quorum. Requests are [dated](dated-requests.md) too.
+Since [bug 34](bugs/bug-34-no-permit-without-the-atlas.md), most proxies can give a permit, and a recovery waits for them.
 
 ## The problem
 [recovery.md](recovery.md) ends with it: a majority that is alive and cut off went on serving after its shelf was recovered. Of 64 seeds, 4 gave wrong
@@ -30,7 +30,7 @@ answers, or a restart with yesterday's atlas would undo it.
 The lost shelf may have run an ID dated up to a minute ahead, and a retry of it looks like a fresh operation. recovery.md rejected shutting those out,
 because fresh operations would get 410. It chose convenience over P3, and a seed then ran an operation twice. We looked for a way to know the highest ID that
 ran. The survivors may lag, origins may be dead, and a mark in the atlas would always be raised by some browser's clock. So the minute is shut out. Reads
-work during it, and the recovery is called done only afterwards. [Bug 69](bug-69-retry-after-a-recovery.md) has what is done about clocks that were further ahead.
+work during it, and the recovery is called done only afterwards. [Bug 69](bugs/bug-69-retry-after-a-recovery.md) has what is done about clocks that were further ahead.
 
 ## What it costs
 - Nothing while all voters answer. A shelf that has missed one for 2.5 s sends four small requests every few seconds.

@@ -5,7 +5,7 @@ An operation cost 364 µs at the peak, and the aim was 200. At 375 operations a 
 and syncs. **The aim was missed.** The CPU fell by 6 to 11%, and by 14 to 26% for clients that go straight to holders. Capacity did not change.
 
 **None of the figures in this file has a report,** and the counters were never committed. Of the variants that lost, only `b9e6544` is in a commit, so the others cannot be run again.
-The gain also did not last. All in all, `c4de399` takes no less CPU at the peak than `423eff5` did ([performance](reports/README.md#measured-only-on-older-code)).
+The gain also did not last. All in all, `c4de399` takes no less CPU at the peak than `423eff5` did ([performance](runs/reports/README.md#measured-only-on-older-code)).
 
 ## The count
 Throwaway counters in the [timed simulator](timed-simulator.md) put each packet down to its last message. These are for an operation of
@@ -71,7 +71,7 @@ Simulated, 8 regions of 5 at `--scale .1`, the last phase.
 | `holder-loss`: µs; the three stalls | 515; 1089, 1520, 1045 | 465; 1172, 1551, 1028 | 406; 1092, 1310, 1051 |
 | capacity (`peak`, 5 regions of 3, 90,000 a second): µs | 119 | 118 | 118 |
 
-The new timing made two stories fail, and both showed [real bugs](early-bugs.md): a deposed holder's own requests, and feeds' reads, were not retried after a change of leader.
+The new timing made two stories fail, and both showed [real bugs](bugs/early-bugs.md): a deposed holder's own requests, and feeds' reads, were not retried after a change of leader.
 
 ## What did not gain enough
 Simulated on 8 regions of 10, where the chosen code takes 414 µs and a regional checkout 23.2 ms at p50. Only the first variant is in a commit.

@@ -54,7 +54,7 @@ to 4 MiB each, on a kernel that it shared with the neighbour. With those held to
 after, and a call 3.9 to 4.6 and 3.7 to 4.4, with the same allocations. A whole operation costs over 100 µs.
 
 ## On rented machines
-On a virtual machine of eight cores, `healthz-crowd` took the neighbour's local p99 from 102 to 357 ms ([reports](reports/attacks/README.md)).
+On a virtual machine of eight cores, `healthz-crowd` took the neighbour's local p99 from 102 to 357 ms ([reports](runs/reports/attacks/README.md)).
 We first suspected the loop that accepts connections, which the throttle does not pace. But every slow operation began in the first half second,
 and they were at all 15 proxies, in regions that the attack never touched. The machine was mostly idle.
 

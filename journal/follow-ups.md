@@ -74,7 +74,7 @@ In the fault simulator, a checker follows each follow-up through the logs: where
 linearizable with the clients'. The lab cannot see logs. To search for the places of a million unseen writes would never end, so answers list the follow-ups that they made, and the lab
 fetches their receipts after the play. A call that ran twice shows as a version that nobody wrote.
 
-The simulator found [one bug](early-bugs.md), in 2 of its first 400 seeds: a pause between tries was dated by the wall clocks, and outlasted their repair by days.
+The simulator found [one bug](bugs/early-bugs.md), in 2 of its first 400 seeds: a pause between tries was dated by the wall clocks, and outlasted their repair by days.
 
 ## What they cost others
 A procedure without a third parameter allocates what it did before: 64 objects and 3,397 bytes for a held checkout.

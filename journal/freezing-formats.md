@@ -8,7 +8,7 @@
 - The upgrade test went from this tree to a patched copy. No test ever ran released code.
 - Nothing noticed a constant, frame or builtin that was used too early.
 
-Setting `Released = 1` also turns off the test of `Layout`, so [bug 269](bug-269-other-formats-misread.md) could have come back between two unreleased builds.
+Setting `Released = 1` also turns off the test of `Layout`, so [bug 269](bugs/bug-269-other-formats-misread.md) could have come back between two unreleased builds.
 
 ## Naming a draft
 Version 2 changes many times before its release, on several branches at once. Two builds that both say "2" must not misread each other.

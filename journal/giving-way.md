@@ -24,7 +24,7 @@ A new stream displaces another only if that owner has at least two more. Otherwi
 
 ## Measured
 One run each, of 20 s, with five regions of three, on a machine of 32 cores whose load was between 18 and 42. Before is c4de399, and after is 3c4d312.
-[The reports](reports/attacks/README.md#giving-way) have the commands. The waits are the p99 in ms of a new shopper's first read, alone and then under attack.
+[The reports](runs/reports/attacks/README.md#giving-way) have the commands. The waits are the p99 in ms of a new shopper's first read, alone and then under attack.
 
 | Attack | Budget | Shoppers' and operator's failures, before | After | A newcomer's wait, after |
 |---|---|---|---|---|

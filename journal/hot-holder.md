@@ -54,7 +54,7 @@ Mending that was not enough: the throttle had only just caught that rush before,
 | Writes a second | Old | New |
 |---|---|---|
 | just before and after this work, as the holder counted them over 4.5 s; histories not checked | 10,084, 12,435, 10,716 | 16,618, 16,012, 19,156 |
-| cf69127 against all that came since, as shoppers counted them over 10 s, all `ok` ([reports](reports/hot-holder/README.md)) | 11,218, 12,937, 12,537 | 16,711, 18,406, **9,662** |
+| cf69127 against all that came since, as shoppers counted them over 10 s, all `ok` ([reports](runs/reports/hot-holder/README.md)) | 11,218, 12,937, 12,537 | 16,711, 18,406, **9,662** |
 
 In that last pair the host took 314 and 409 s of processor time, against 24 to 61 in the others. The new code had the worst of it in its sale. We cannot rule out that a helper
 also does harm on a machine that starved. The holder used 2.0 cores in place of 1.4. Its thread still spends a fifth of its time on calls, waiting for the helper or running them itself.

@@ -32,77 +32,77 @@ This time each proxy logged, every second, its processor time, packets, handshak
 | Frequent collections get more room. Reads of a distant hot object skip the window. A window sees a proxy's delay | 6 | never measured alone |
 
 ## Where it stands
-The code is 2de07d8. Waits are in ms. **The machines' speed varied by a factor of two within minutes,** so a single pair of runs says little. [The reports' page](reports/keeping-up/README.md) describes the beds, and has every variant's figures.
+The code is 2de07d8. Waits are in ms. **The machines' speed varied by a factor of two within minutes,** so a single pair of runs says little. [The reports' page](runs/reports/keeping-up/README.md) describes the beds, and has every variant's figures.
 
 **`surge`.** The goals are 21,000 answers, 1,500 in the surge, 1,000 after it, 1.25 at the end, and no election.
 
 | Run | Bed | Answers a second | Checkout p99 in the surge | Worst after it | Last phase, against the second | Checkouts never answered | Elections |
 |---|---|---|---|---|---|---|---|
-| [final](reports/keeping-up/surge-final-a1.json.gz) | a | 27,781 | 844 | 328 | 0.93 | 0 | 0 |
-| [final](reports/keeping-up/surge-final-b2.json.gz) | b | 27,149 | 794 | 341 | 0.91 | 0 | 0 |
-| [final](reports/keeping-up/surge-final-a3.json.gz) | a | 24,610 | 2,414 | 1,277 | 1.01 | 0 | 0 |
-| [c4de399](reports/keeping-up/surge-c4de399-b1.json.gz) | b | 30,909 | endless | 27,961 | 73.35 | 556 | 3 |
-| [c4de399](reports/keeping-up/surge-c4de399-a2.json.gz) | a | 16,236 | endless | endless | 30.06 | 20,944 | 0 |
+| [final](runs/reports/keeping-up/surge-final-a1.json.gz) | a | 27,781 | 844 | 328 | 0.93 | 0 | 0 |
+| [final](runs/reports/keeping-up/surge-final-b2.json.gz) | b | 27,149 | 794 | 341 | 0.91 | 0 | 0 |
+| [final](runs/reports/keeping-up/surge-final-a3.json.gz) | a | 24,610 | 2,414 | 1,277 | 1.01 | 0 | 0 |
+| [c4de399](runs/reports/keeping-up/surge-c4de399-b1.json.gz) | b | 30,909 | endless | 27,961 | 73.35 | 556 | 3 |
+| [c4de399](runs/reports/keeping-up/surge-c4de399-a2.json.gz) | a | 16,236 | endless | endless | 30.06 | 20,944 | 0 |
 
 **`stairs`.** The goal is 80% of the best step's writes a second. The first run of c4de399 had fewer steps before these.
 At 56,000 the final code's checkout p99 was 8 to 13 s, and the generators were 0.9 to 1.5 s late, so they did not offer all of it on time.
 
 | Run | Bed | Writes at 31,000 | 38,000 | 46,000 | 56,000 | Checkout p99 at 38,000 | Elections |
 |---|---|---|---|---|---|---|---|
-| [final](reports/keeping-up/stairs-final-b1.json.gz) | b | 10,317 | 12,265 | 10,897 | 9,346 | 1,192 | 0 |
-| [final](reports/keeping-up/stairs-final-a2.json.gz) | a | 9,642 | 11,757 | 10,240 | 8,441 | 9,750 | 0 |
-| [final](reports/keeping-up/stairs-final-b3.json.gz) | b | 10,302 | 11,706 | 11,406 | 8,485 | 998 | 0 |
-| [c4de399](reports/keeping-up/stairs-c4de399-b1.json.gz) | b | 10,330 | 10,768 | 3,772 | 3,682 | 20,312 | 0 |
-| [c4de399](reports/keeping-up/stairs-c4de399-b2.json.gz) | b | 7,036 | 4,292 | 2,161 | 2,497 | endless | 2 |
+| [final](runs/reports/keeping-up/stairs-final-b1.json.gz) | b | 10,317 | 12,265 | 10,897 | 9,346 | 1,192 | 0 |
+| [final](runs/reports/keeping-up/stairs-final-a2.json.gz) | a | 9,642 | 11,757 | 10,240 | 8,441 | 9,750 | 0 |
+| [final](runs/reports/keeping-up/stairs-final-b3.json.gz) | b | 10,302 | 11,706 | 11,406 | 8,485 | 998 | 0 |
+| [c4de399](runs/reports/keeping-up/stairs-c4de399-b1.json.gz) | b | 10,330 | 10,768 | 3,772 | 3,682 | 20,312 | 0 |
+| [c4de399](runs/reports/keeping-up/stairs-c4de399-b2.json.gz) | b | 7,036 | 4,292 | 2,161 | 2,497 | endless | 2 |
 
 **`sale-stairs`.** The goals are 90% of the best up to 14,000 and 70% at 20,000. Up to 10,000 they are a p99 of 1,500 and twice the regional p99, and no refusal up to 5,000.
 The two runs on bed a left 13 and 43 checkouts unanswered, and one of them had a p99 of 4.3 s at 8,000 already.
 
 | Run | Bed | Writes at 8,000 | 10,000 | 14,000 | 20,000 | Checkout p99 at 10,000 | Regional at 10,000, against 5,000 | 429s up to 5,000 | Elections |
 |---|---|---|---|---|---|---|---|---|---|
-| [final](reports/keeping-up/sale-stairs-final-a1.json.gz) | a | 6,211 | 6,176 | 7,161 | 6,172 | 5,258 | 4.4 | 437 | 0 |
-| [final](reports/keeping-up/sale-stairs-final-b2.json.gz) | b | 6,344 | 7,680 | 10,150 | 9,381 | 717 | 1.4 | 601 | 0 |
-| [final](reports/keeping-up/sale-stairs-final-a3.json.gz) | a | 6,014 | 6,064 | 8,409 | 8,708 | 20,346 | 7.7 | 8,232 | 0 |
-| [c4de399](reports/keeping-up/sale-stairs-c4de399-a1.json.gz) | a | 4,202 | 3,172 | 494 | 2,312 | endless | 6.5 | 0 | 0 |
-| [c4de399](reports/keeping-up/sale-stairs-c4de399-b3.json.gz) | b | 3,877 | 2,261 | 139 | 119 | endless | 7.4 | 0 | 0 |
+| [final](runs/reports/keeping-up/sale-stairs-final-a1.json.gz) | a | 6,211 | 6,176 | 7,161 | 6,172 | 5,258 | 4.4 | 437 | 0 |
+| [final](runs/reports/keeping-up/sale-stairs-final-b2.json.gz) | b | 6,344 | 7,680 | 10,150 | 9,381 | 717 | 1.4 | 601 | 0 |
+| [final](runs/reports/keeping-up/sale-stairs-final-a3.json.gz) | a | 6,014 | 6,064 | 8,409 | 8,708 | 20,346 | 7.7 | 8,232 | 0 |
+| [c4de399](runs/reports/keeping-up/sale-stairs-c4de399-a1.json.gz) | a | 4,202 | 3,172 | 494 | 2,312 | endless | 6.5 | 0 | 0 |
+| [c4de399](runs/reports/keeping-up/sale-stairs-c4de399-b3.json.gz) | b | 3,877 | 2,261 | 139 | 119 | endless | 7.4 | 0 | 0 |
 
 **A fault of the sale's holder,** with [these plans](../lab/plans/holder-killed.json). The goal is 1.5 times the usual p99 after 10 s. The rate is four fifths of 8,000, the highest step whose checkouts took under a second.
 That is the capacity of a holder that has one shelf and can divert its clients. Its successor has two shelves and one neighbour. At 4,000, four fifths of c4de399's capacity, p7 came to 1.6, 0.9 and 1.2 times.
 
 | Run | Bed | Fault | Rate | p99 before | In the first 10 s | After them | Writes a second after them |
 |---|---|---|---|---|---|---|---|
-| [final](reports/keeping-up/holder-killed-final-b1.json.gz) | b | killed | 6,400 | 597 | 5,022 | 3,721 | 4,782 |
-| [final](reports/keeping-up/holder-killed-final-a2.json.gz) | a | killed | 6,400 | 645 | 4,017 | 1,796 | 5,004 |
-| [final](reports/keeping-up/holder-killed-final-a3.json.gz) | a | killed | 6,400 | 648 | 24,069 | 13,990 | 3,307 |
-| [final](reports/keeping-up/holder-paused-final-b1.json.gz) | b | paused | 6,400 | 543 | 5,510 | 764 | 5,960 |
-| [final](reports/keeping-up/holder-paused-final-a2.json.gz) | a | paused | 6,400 | 956 | 12,775 | 7,185 | 6,218 |
-| [final](reports/keeping-up/holder-paused-final-a3.json.gz) | a | paused | 6,400 | 18,472 | endless | 20,733 | 3,486 |
-| [final](reports/keeping-up/holder-stuttering-final-b1.json.gz) | b | stuttering | 6,400 | 439 | 22,235 | 17,516 | 4,058 |
-| [final](reports/keeping-up/holder-stuttering-final-a2.json.gz) | a | stuttering | 6,400 | 658 | 14,895 | 1,206 | 6,040 |
-| [final](reports/keeping-up/holder-stuttering-final-b3.json.gz) | b | stuttering | 6,400 | 601 | 9,521 | 918 | 5,959 |
+| [final](runs/reports/keeping-up/holder-killed-final-b1.json.gz) | b | killed | 6,400 | 597 | 5,022 | 3,721 | 4,782 |
+| [final](runs/reports/keeping-up/holder-killed-final-a2.json.gz) | a | killed | 6,400 | 645 | 4,017 | 1,796 | 5,004 |
+| [final](runs/reports/keeping-up/holder-killed-final-a3.json.gz) | a | killed | 6,400 | 648 | 24,069 | 13,990 | 3,307 |
+| [final](runs/reports/keeping-up/holder-paused-final-b1.json.gz) | b | paused | 6,400 | 543 | 5,510 | 764 | 5,960 |
+| [final](runs/reports/keeping-up/holder-paused-final-a2.json.gz) | a | paused | 6,400 | 956 | 12,775 | 7,185 | 6,218 |
+| [final](runs/reports/keeping-up/holder-paused-final-a3.json.gz) | a | paused | 6,400 | 18,472 | endless | 20,733 | 3,486 |
+| [final](runs/reports/keeping-up/holder-stuttering-final-b1.json.gz) | b | stuttering | 6,400 | 439 | 22,235 | 17,516 | 4,058 |
+| [final](runs/reports/keeping-up/holder-stuttering-final-a2.json.gz) | a | stuttering | 6,400 | 658 | 14,895 | 1,206 | 6,040 |
+| [final](runs/reports/keeping-up/holder-stuttering-final-b3.json.gz) | b | stuttering | 6,400 | 601 | 9,521 | 918 | 5,959 |
 
 **The pinned bed,** by `surge.py`. Its capacity was 8,000, 12,000 and 6,000 a second on beds c, d and e. That of c4de399, measured just after, was 8,000, 15,000 and 7,500, and it missed its goals at 1.3 times that on all three.
-The final code met every goal on e. On c it missed two narrowly at 1.3 times, and on d it had not recovered from three times by the end. The lab was seconds late in such surges. [The script's output](reports/keeping-up/pinned.txt) has the rest.
+The final code met every goal on e. On c it missed two narrowly at 1.3 times, and on d it had not recovered from three times by the end. The lab was seconds late in such surges. [The script's output](runs/reports/keeping-up/pinned.txt) has the rest.
 
 | Run | Bed | Offered in the surge | Checkout p99 before | In the surge | Next 10 s | Next 20 s | At the end |
 |---|---|---|---|---|---|---|---|
-| [final](reports/keeping-up/pinned-final-e1.json.gz) | e | 7,800 | 269 | 628 | 369 | 294 | 297 |
-| [final](reports/keeping-up/pinned-final-d2.json.gz) | d | 15,600 | 340 | 616 | 348 | 268 | 293 |
-| [final](reports/keeping-up/pinned-final-e3.json.gz) | e | 18,000 | 287 | 10,702 | 4,508 | 389 | 357 |
-| [final](reports/keeping-up/pinned-final-d4.json.gz) | d | 36,000 | 279 | 29,822 | 29,540 | 21,192 | 693 |
-| [final](reports/keeping-up/pinned-final-c5.json.gz) | c | 10,400 | 287 | 706 | 354 | 326 | 460 |
-| [final](reports/keeping-up/pinned-final-c6.json.gz) | c | 24,000 | 410 | 17,762 | 17,224 | 1,298 | 275 |
+| [final](runs/reports/keeping-up/pinned-final-e1.json.gz) | e | 7,800 | 269 | 628 | 369 | 294 | 297 |
+| [final](runs/reports/keeping-up/pinned-final-d2.json.gz) | d | 15,600 | 340 | 616 | 348 | 268 | 293 |
+| [final](runs/reports/keeping-up/pinned-final-e3.json.gz) | e | 18,000 | 287 | 10,702 | 4,508 | 389 | 357 |
+| [final](runs/reports/keeping-up/pinned-final-d4.json.gz) | d | 36,000 | 279 | 29,822 | 29,540 | 21,192 | 693 |
+| [final](runs/reports/keeping-up/pinned-final-c5.json.gz) | c | 10,400 | 287 | 706 | 354 | 326 | 460 |
+| [final](runs/reports/keeping-up/pinned-final-c6.json.gz) | c | 24,000 | 410 | 17,762 | 17,224 | 1,298 | 275 |
 
 **400 proxies,** one run each, of f2. It lacks the wait for handshakes, and allows 512 refusals in a poll. The hosts took about half of the worst machine's time.
 
 | Workload | Goal | Measured |
 |---|---|---|
-| [flapping-region](reports/keeping-up/flapping-region-f2-400.json.gz) | every checkout answered; 1,500 in the slow phase, 5,000 in the cuts, 1.25 times at the end | all answered; 792, **5,428**, 1.19 times. There was one election, in the 10 s after the last cut |
-| [overload](reports/keeping-up/overload-f2-400.json.gz) | regional checkouts within twice their p99; 1.25 times at the end | **799 against 77**; 0.97 times. Of the sale's 50,000 a second, 6,881 writes were served, and 49,092 checkouts never were. The generators were up to 364 ms late |
-| [peak](reports/keeping-up/peak-f2-400.json.gz), beside [c4de399](reports/keeping-up/peak-c4de399-400.json.gz) | no slower, no dearer, nothing refused | checkout p99 **247 against 240**, regional 74 against 97; **664 µs an operation against 625**; nothing refused |
+| [flapping-region](runs/reports/keeping-up/flapping-region-f2-400.json.gz) | every checkout answered; 1,500 in the slow phase, 5,000 in the cuts, 1.25 times at the end | all answered; 792, **5,428**, 1.19 times. There was one election, in the 10 s after the last cut |
+| [overload](runs/reports/keeping-up/overload-f2-400.json.gz) | regional checkouts within twice their p99; 1.25 times at the end | **799 against 77**; 0.97 times. Of the sale's 50,000 a second, 6,881 writes were served, and 49,092 checkouts never were. The generators were up to 364 ms late |
+| [peak](runs/reports/keeping-up/peak-f2-400.json.gz), beside [c4de399](runs/reports/keeping-up/peak-c4de399-400.json.gz) | no slower, no dearer, nothing refused | checkout p99 **247 against 240**, regional 74 against 97; **664 µs an operation against 625**; nothing refused |
 
 ## What refusing costs
-To find the bound, we had the door refuse every read at once, for good ([before, all reads refused](reports/keeping-up/README.md#stairs)). At 46,000 a second the slowest 1% of checkouts still waited 16 s, and at 56,000 only 4,432 writes a second got through.
+To find the bound, we had the door refuse every read at once, for good ([before, all reads refused](runs/reports/keeping-up/README.md#stairs)). At 46,000 a second the slowest 1% of checkouts still waited 16 s, and at 56,000 only 4,432 writes a second got through.
 The slower machines were then full with about 3,700 exchanges a second and little else, which is 270 µs for each. That was before the changes that save packets, and we have not measured it since.
 The busiest proxies get nearly 3,000 a second in `surge`, so on slow machines that workload lies close to the bound.
 
@@ -133,8 +133,8 @@ The busiest proxies get nearly 3,000 a second in `surge`, so on slow machines th
 - **The door refuses too early on shared cores.** There a poll is long because others have the processor, and cutting the quota does not shorten it. It should stop cutting when polls do not follow, or leave out the time that it waits behind other proxies.
   The pace of packets also raised the median checkout there from about 45 to 100 ms.
 - **A passing stall gets a few reads refused** at half of the fleet's capacity, up to one operation in fifty, since a read waits only 150 ms at the door.
-- **Diverting fails a client that never retries,** as the honest neighbour of attack E does not ([reports](reports/attacks/new-admission)). Our own clients move on.
-- **Handshakes at the door may cost a newcomer under attack.** `crowd-connections` missed its goal in two runs of five, both on machines that were busy or slow just then ([reports](reports/attacks/README.md)).
+- **Diverting fails a client that never retries,** as the honest neighbour of attack E does not ([reports](runs/reports/attacks/new-admission)). Our own clients move on.
+- **Handshakes at the door may cost a newcomer under attack.** `crowd-connections` missed its goal in two runs of five, both on machines that were busy or slow just then ([reports](runs/reports/attacks/README.md)).
 - **Reads and holds may be asked back after their clients have given up.** That is the price of a backlog that cannot fill the proxy again.
 - **A sale stays in a region that has lost a proxy,** with a successor that also leads its own shelf. It should go to a proxy that has room. That is a matter of placement.
 - When every priority waits equally long, as behind a proxy whose delay is over 200 ms, buyers' windows shrink like all others. Counting at most `Target` of that delay may cure it. Its one run was not decisive.

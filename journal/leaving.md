@@ -39,7 +39,7 @@ crashes and restarts in the sale's region, the longest wait was 1.9 s.
 
 ## Real processes disagreed
 With all that, every leave of the sale's holder still stalled 1.2 s. Our simulated shoppers ignored a 503's `Retry-After`, and the
-simulator has no relays. These are three runs of each commit, in turn ([reports/leaves](reports/leaves)), as ranges in ms.
+simulator has no relays. These are three runs of each commit, in turn ([reports/leaves](runs/reports/leaves)), as ranges in ms.
 The first two changes are set against `4e04343`, and the third against the second.
 
 | Change | Figure | Before | After |

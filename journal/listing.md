@@ -1,6 +1,6 @@
 # Listing: a page costs what it returns
 
-Since [bug 8](bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
+Since [bug 8](bugs/bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
 
 ## The problem
 For each page, every shelf scanned and sorted all the names that its buckets had lent: 37 ms on the core for 133,000, which is a

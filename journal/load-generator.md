@@ -48,7 +48,7 @@ A report warns of every phase in which the generator was late or held attempts b
 again: see [stuck-operations.md](stuck-operations.md).
 
 **Handshakes broke it too.** In two large runs over TLS a generator fell 2 s behind and used up its connections
-([reports/fleet](reports/fleet/README.md)). Every attempt that found no idle connection made one. We suspected a loop: handshakes
+([reports/fleet](runs/reports/fleet/README.md)). Every attempt that found no idle connection made one. We suspected a loop: handshakes
 take the cores, answers go unread, no connection is freed, and the next attempt dials too. To see, the driver played peak.json's
 mix at 15,000 a second for 8 s on two cores, against 40 TLS ports of a fake that answers reads at once and writes after 40 ms.
 Undisturbed, it made no connection, and the p99 of reads was 2.8 ms. Then, 2 s in, we either froze the generator or had half of the ports

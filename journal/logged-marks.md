@@ -3,8 +3,8 @@
 ## The problem
 [Witnesses](witnesses.md) keep one shelf from forgetting a write. They did not keep two shelves from forgetting different halves of a move.
 A mark was in the table of the leader that heard it, and the entry that rested on it was on five disks. So a restore could keep the entry and lose the mark.
-That gave two copies of an object ([bug 2001](bug-2001-a-kept-follower-has-a-second-copy.md), [bug 2000](bug-2000-a-second-copy-where-no-voter-waits.md)), keys that stayed unanswered under a clean status,
-and an ID that ran twice after `fletch recover` ([bug 2100](bug-2100-an-id-runs-twice-after-a-recovery.md)).
+That gave two copies of an object ([bug 2001](bugs/bug-2001-a-kept-follower-has-a-second-copy.md), [bug 2000](bugs/bug-2000-a-second-copy-where-no-voter-waits.md)), keys that stayed unanswered under a clean status,
+and an ID that ran twice after `fletch recover` ([bug 2100](bugs/bug-2100-an-id-runs-twice-after-a-recovery.md)).
 
 The decision with the wrong input was the inquiry: it read the tables, when the evidence was in the logs.
 
@@ -27,8 +27,8 @@ The second row shows the four rules by themselves, and the last one rule 3 alone
 ## Options that lost
 | Option | Why |
 |---|---|
-| Compare lanes with a shelf that was seen to go back | Built, in 86c36ac3, and removed by edce032c. It misses whatever the voters have not seen since their start, and once stopped a sound shelf ([bug 1960](bug-1960-a-sound-shelf-passes-for-old-disks.md)) |
-| Hold each parcel until its giver's commit has a witness | Built ([bug 1720](bug-1720-a-move-has-no-witness-of-its-giver.md)), and removed at version 4 by c548f0c1. That commit deletes `node/heldparcels.go`, and `custody/footing.go`, which knew the last entry that had touched an object |
+| Compare lanes with a shelf that was seen to go back | Built, in 86c36ac3, and removed by edce032c. It misses whatever the voters have not seen since their start, and once stopped a sound shelf ([bug 1960](bugs/bug-1960-a-sound-shelf-passes-for-old-disks.md)) |
+| Hold each parcel until its giver's commit has a witness | Built ([bug 1720](bugs/bug-1720-a-move-has-no-witness-of-its-giver.md)), and removed at version 4 by c548f0c1. That commit deletes `node/heldparcels.go`, and `custody/footing.go`, which knew the last entry that had touched an object |
 | Check counts of moves when lanes disagree | Both copies serve until the next parcel. It is only an alarm |
 | Clients carry marks | Others read old values until that client calls, and a false mark could stop a shelf |
 | Each message carries all marks that its sender has seen | It would spare rule 4 the other shelves' logs, but every parcel would grow with the cluster |

@@ -79,7 +79,7 @@ In `test/costs` an operation has the same allocations and messages as before, an
 machine varied by more than any difference, so we went by a profile, in which the counting and the second look for a receipt took under 2%.
 
 ## On rented machines
-Virtual machines of eight cores showed three more things ([reports](reports/attacks/README.md)). The trials below ran for 10 s.
+Virtual machines of eight cores showed three more things ([reports](runs/reports/attacks/README.md)). The trials below ran for 10 s.
 
 **Huge pages were made at the worst moment.** `large-overwrites` was slow only in its first second, while every proxy's heap grew. A third of the
 proxies' CPU then went to `MADV_COLLAPSE`, which copies each page of 2 MiB, on machines where fresh memory costs 1.4 s a GiB. Pages are now enlarged

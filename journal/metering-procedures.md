@@ -22,7 +22,7 @@ stop after 0.14 s. A function with `**kwargs` hashed an argument's name of 240 k
 is now refused at the deploy.
 
 [costly-calls.md](costly-calls.md) later found a dozen more, and added a limit on real time after all.
-Bugs [19](bug-19-one-call-kills-proxies.md), [20](bug-20-colliding-names.md) and [63](bug-63-large-dicts.md) changed the prices again, and ended the limit on a dict's size.
+Bugs [19](bugs/bug-19-one-call-kills-proxies.md), [20](bugs/bug-20-colliding-names.md) and [63](bugs/bug-63-large-dicts.md) changed the prices again, and ended the limit on a dict's size.
 
 **Speed** (`go test ./examples/shop -bench .`, microseconds a call, two runs on a busy 32-core Xeon, `GOGC=800`):
 

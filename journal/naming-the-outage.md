@@ -2,7 +2,7 @@
 
 ## The problem
 Three regions lost one, and then a voter of the atlas restarted. Every write failed, and `confirm-disk` would have cured that in seconds. But `fletch status` named
-nothing and exited with 0, `/readyz` said 200, and `safe-to-stop` had listed only the atlas, or that and one shelf ([before](reports/lost-region/before.txt)).
+nothing and exited with 0, `/readyz` said 200, and `safe-to-stop` had listed only the atlas, or that and one shelf ([before](runs/reports/lost-region/before.txt)).
 
 All three had the wrong input. Status went by the atlas's leader, which was gone, and then by a copy of the atlas, in which nothing changes without a leader.
 `safe-to-stop` went by the groups in which the proxy votes, but most shelves stop for want of a permit, which depends on other groups.
@@ -14,7 +14,7 @@ Only the last was built.
 - *Let the command line ask every proxy.* The console and the alert would each need their own copy of the reasoning, and a way to every proxy.
 - *A new message in the core.* It would use the open links, and so be the cheapest. But the core would grow by a poll that decides no answer.
 - *Chosen: the shell of the proxy that is asked asks the voters,* by the connections that keepers are asked by. The core only lists its replicas, and
-  [one package](../internal/shell/diagnosis) reasons about them. A forecast counts the same answers with the proxy's own left out ([after](reports/lost-region/after.txt)).
+  [one package](../internal/shell/diagnosis) reasons about them. A forecast counts the same answers with the proxy's own left out ([after](runs/reports/lost-region/after.txt)).
 
 ## What it costs
 Each question is a TLS handshake. So a proxy asks nothing while it has no sign of trouble, and otherwise only the voters of the atlas and of the stranded shelves. It asks all proxies

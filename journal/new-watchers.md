@@ -3,7 +3,7 @@
 **The problem.** In `record-sale` each watcher has one block, and all come before the sale. A real page has the whole stadium, and shoppers keep coming. The goal for both was a lag under 1 s at p99,
 also through the holder's death, for under a tenth of the checkouts' p99. `stadium-sale` has 300,000 watchers of 200 blocks at 200 proxies, and 2,500 more visit each second while 200,000 seats sell.
 
-We expected whole values between proxies to be the limit. It was the visitors. Since [bug 66](bug-66-frozen-watcher.md), a proxy read each key for its own new watchers. So 200 proxies read 200 keys
+We expected whole values between proxies to be the limit. It was the visitors. Since [bug 66](bugs/bug-66-frozen-watcher.md), a proxy read each key for its own new watchers. So 200 proxies read 200 keys
 as fast as the answers came: 110,000 reads a second, which took 85% of the holder before a seat was sold.
 
 ## Options

@@ -58,7 +58,7 @@ So ages cost the median what they save the tail. On a good day they cost a look 
 
 ## Why checkouts were not answered
 At the holder a checkout passed only 60 ms of holds, and its window's target is 60 ms higher. Each window also adds two places in a round trip, whatever the wait. With 200 origins, those alone kept thousands of holds a second coming,
-and the queue so long that the checkouts' windows closed. A refused checkout then drew lots until her time was up. The last bed above shows all that but the giving up. The real run kept no counts of refusals, and its worst region was also [starved](first-runs-of-the-target.md#what-only-the-machines-showed).
+and the queue so long that the checkouts' windows closed. A refused checkout then drew lots until her time was up. The last bed above shows all that but the giving up. The real run kept no counts of refusals, and its worst region was also [starved](runs/first-runs-of-the-target.md#what-only-the-machines-showed).
 
 Two cures were built side by side.
 
@@ -76,6 +76,6 @@ Two cures were built side by side.
 
 ## What is left
 - Ages begin at a window's first 429, at one proxy. The door and an outage's 503s keep none.
-- A power cut costs [5 s for newcomers](bug-395-a-witness-that-joined-after-the-copies.md) that no scheduling can win back. With 15 proxies and their generator on six busy cores it ended in a collapse, with and without the last option above: some operations had no answer in 30 s.
+- A power cut costs [5 s for newcomers](bugs/bug-395-a-witness-that-joined-after-the-copies.md) that no scheduling can win back. With 15 proxies and their generator on six busy cores it ended in a collapse, with and without the last option above: some operations had no answer in 30 s.
   The lab retries a closed port every 0.1 s, where the clients back off, and so dialled 150,000 times a second in the real run. Its attempts then waited up to 9 s for its own connections.
 - A sale that starts at full rate, with no arrows, first leaves through its buckets' windows. Those requests are not marked hot, and some waited 5 s (simulated).

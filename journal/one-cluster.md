@@ -1,7 +1,7 @@
 # One cluster: only most of the roll goes on
 
 ## The problem
-[Bug 289](bug-289-two-clusters-outlast-the-cut.md): the operators of both sides of a cut gave the other side up, and two clusters ran with one authority and the same tokens.
+[Bug 289](bugs/bug-289-two-clusters-outlast-the-cut.md): the operators of both sides of a cut gave the other side up, and two clusters ran with one authority and the same tokens.
 We had tried to mend that after the cut. No rule can, since a thief with removed disks says all that a second cluster does.
 
 ## Options

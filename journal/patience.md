@@ -9,7 +9,7 @@ Only the patience was long enough to matter.
 
 | | |
 |---|---|
-| 0.7 s for all | An idle leader speaks every 0.2 s, so a pause of 0.5 s could depose it. Healthy machines have [stalled for that long](capacity.md#the-stalls-of-200-to-500-ms) |
+| 0.7 s for all | An idle leader speaks every 0.2 s, so a pause of 0.5 s could depose it. Healthy machines have [stalled for that long](runs/capacity.md#the-stalls-of-200-to-500-ms) |
 | Ask other proxies whether they hear it | They tell a cut from a pause, but not a short pause from a long one |
 | **0.7 s, and one and a half times the longest recent gap, up to a second** | A leader that sends every few ms has no heartbeat's interval to allow for. It is also the one whose silence costs most |
 

@@ -65,7 +65,7 @@ In the simulator, 10 × 4, scale 0.02, before at 7e01346. It charges nothing for
 Of 42 fault plans on 13 × 6 with operations on 3 to 16 keys, the median ended after 29 simulated seconds instead of 59, and the
 worst after 46 instead of 108 (at e159e9f). Peak gained nothing there: 14.4 floors at p99 before, and 14.6 with trains from four.
 
-With real processes ([reports/pull](reports/pull)), 10 × 4, scale 0.1. Every run after the change was `ok`, with every
+With real processes ([reports/pull](runs/reports/pull)), 10 × 4, scale 0.1. Every run after the change was `ok`, with every
 operation answered and none unknown. The starved runs have the last rule above and the others do not, so they cannot be compared.
 
 | `sale_checkout`, ms: p50, p99 | Before (92d56d3, on other machines) | e159e9f | Starved of cores, two runs |
@@ -102,7 +102,7 @@ Pooling at once is a little faster, but a story about receipts failed with it, a
 a third shelf, and IDs are old just when shelves are failing over. We had expected visits to win, as they do under `adaptive`. But here the object
 is still on tour for the younger operations, and the errands have to chase it.
 
-With real processes at 10 × 4, three runs each in turn ([reports/pull](reports/pull)), the steady load gained too:
+With real processes at 10 × 4, three runs each in turn ([reports/pull](runs/reports/pull)), the steady load gained too:
 
 | | `4e04343` | `8dbff00` |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Read leases: built, measured and taken out
 
-Since [bug 8](bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
+Since [bug 8](bugs/bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
 
 ## The problem
 A read from another region crosses the world, even for a price book that changes once a minute. In `peak` such a read

@@ -5,7 +5,7 @@ Every headline had delays that the proxies add themselves, with no jitter and no
 We expected that to ruin commits: thrift sends each entry at once only to the fastest quorum.
 
 ## Measured
-[One run each](reports/real-delays/README.md) of `peak` on 80 proxies in eight regions, at 8bbf204. The last phase, in ms:
+[One run each](runs/reports/real-delays/README.md) of `peak` on 80 proxies in eight regions, at 8bbf204. The last phase, in ms:
 
 | | Clean | Up to 5 ms of jitter and 0.5% loss, each way |
 |---|---|---|

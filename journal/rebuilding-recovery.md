@@ -36,15 +36,15 @@ These were weighed on paper. Only the last of each group was built.
 The plan is loaded before it is shown, so the cut can be dropped while the operator reads.
 
 **A successor that fails** is thrown away, like any shelf that has never opened. One case is left. `recover-atlas` may lose the version that published it. If one of its voters is among the stopped, that one may have served,
-so the successor is recovered in its turn, and the report says `incomplete`. Its log counts only if it shows that the successor has served, or if its own survivor is gone ([bug 411](bug-411-an-unpublished-plan-outranks-a-survivor.md)).
+so the successor is recovered in its turn, and the report says `incomplete`. Its log counts only if it shows that the successor has served, or if its own survivor is gone ([bug 411](bugs/bug-411-an-unpublished-plan-outranks-a-survivor.md)).
 
 ## Wrong guesses
 - *A record with more moves always refutes a copy.* A directory's updates carry no marker, so it may have heard of a move after the cut. That rule would have revived living objects. Only a record that points to a lost shelf counts.
 - *A copy in an outbox is alive.* Its taker may have passed it on to the lost shelf, with every record of that gone. So inventories have the lanes' numbers.
 - *With whole logs for survivors, a plan loses and adds nothing.* Seed 1491 of the planner's test refuted that. If a name's reclaim is in entries that the survivor had not applied, it proves nothing (bug 344), and an older copy in a lost outbox
   comes back as `revived`. To call such a copy stale by its taker's numbers would lose an object whose give a deposed leader never committed. That is worse, so it stays, as the report's `rebuilt_buckets` warns.
-- *A hidden successor can always be made again, so any news may discard it.* Its survivor may have died since. A tester found that and two more ways to lose writes within half an hour ([411](bug-411-an-unpublished-plan-outranks-a-survivor.md),
-  [412](bug-412-a-leaving-voter-returns-unheard.md), [414](bug-414-a-worse-voter-erases-a-plan.md)). All were about which log counts, and none about the plan. The seeds have no operator who reviews, or starts voters by hand.
+- *A hidden successor can always be made again, so any news may discard it.* Its survivor may have died since. A tester found that and two more ways to lose writes within half an hour ([411](bugs/bug-411-an-unpublished-plan-outranks-a-survivor.md),
+  [412](bugs/bug-412-a-leaving-voter-returns-unheard.md), [414](bugs/bug-414-a-worse-voter-erases-a-plan.md)). All were about which log counts, and none about the plan. The seeds have no operator who reviews, or starts voters by hand.
 
 ## What was measured
 One run each, on a busy machine. "Before" is the first release.

@@ -1,6 +1,6 @@
 # Receipts: leave them behind
 
-Under `pull`, an object also carries digests of what it has just left behind: see [bug 49](bug-49-pull-starves.md).
+Under `pull`, an object also carries digests of what it has just left behind: see [bug 49](bugs/bug-49-pull-starves.md).
 
 ## The problem
 Receipts travel with an operation's first key. A hot first key gathers 1.2 million in five minutes, over 100 MB, and must

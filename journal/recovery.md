@@ -33,7 +33,7 @@ These were weighed on paper. Only the last design was built.
   amid other faults. The first 600 lost 2,167 shelves, 67 of them without a survivor. 747 passed. Two found a proxy that never
   reported again after a slow disk, and pass with the fix for that. Hardly any seed loses an heir, so stories do that.
 - Eleven breakages of the rules above are each caught by a story: `go run ./test/sabotage -only "A recovery"`.
-  A twelfth came with a later bug, in which an heir was discarded with all that it had revived ([journal/early-bugs.md](early-bugs.md)).
+  A twelfth came with a later bug, in which an heir was discarded with all that it had revived ([journal/early-bugs.md](bugs/early-bugs.md)).
 - Once, in the simulator, 400 proxies lost 40, and with them six shelves and 5,000 objects. From the last command it took 9.5
   simulated seconds, three rounds and 97 MB of questions and answers, and all 5,000 came back.
 

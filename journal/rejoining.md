@@ -1,6 +1,6 @@
 # Rejoining: one rule instead of two protocols
 
-Since [bug 1](bug-01-two-old-disks.md), unsure replicas count only if all voters answer, and since [bug 68](bug-68-unsure-answers-outlast-a-freeze.md) with no timer.
+Since [bug 1](bugs/bug-01-two-old-disks.md), unsure replicas count only if all voters answer, and since [bug 68](bugs/bug-68-unsure-answers-outlast-a-freeze.md) with no timer.
 
 ## The problem
 A replica that restarts cannot know that its disk is current. The design had two mechanisms for that: probation under a

@@ -1,7 +1,7 @@
 # Revocations in the log
 
 ## The problem
-[Bug 103](bug-103-frozen-proxy-honours-a-token.md): a proxy that was frozen with both its clocks took a revoked token for up to 2 s after its thaw. Its entry proves that every request must hear from somebody whom every revocation waits for.
+[Bug 103](bugs/bug-103-frozen-proxy-honours-a-token.md): a proxy that was frozen with both its clocks took a revoked token for up to 2 s after its thaw. Its entry proves that every request must hear from somebody whom every revocation waits for.
 
 ## Options
 - *Every request asks the atlas's quorum, or most proxies.* Then no object is near its users.

@@ -1,6 +1,6 @@
 # A follower's file may be rotated
 
-**The problem.** Operators rotate files of JSON lines, whatever a manual says. A follower wrote on into the deleted file and moved its cursor, and five of ten orders were lost without a word ([bug 2160](bug-2160-a-follower-writes-into-a-deleted-file.md)).
+**The problem.** Operators rotate files of JSON lines, whatever a manual says. A follower wrote on into the deleted file and moved its cursor, and five of ten orders were lost without a word ([bug 2160](bugs/bug-2160-a-follower-writes-into-a-deleted-file.md)).
 
 ## Renaming
 - *Reopen on SIGHUP,* as daemons do. It is right only if the operator has set that up.

@@ -1,7 +1,7 @@
 # Slow is not dead: load moves no shelf
 
 Real runs have twelve proxies with TLS and the peak's mix, pinned to two cores unless it says otherwise. Other programs came and went on those cores, so
-capacity varied between about 10,000 and 15,000 operations a second. Go by the counts. [The reports and the logged events](reports/slow-is-not-dead) are kept.
+capacity varied between about 10,000 and 15,000 operations a second. Go by the counts. [The reports and the logged events](runs/reports/slow-is-not-dead) are kept.
 
 ## The problem
 [Fitness](fitness.md) took any time in which a late proxy did not run for starvation. One of six proxies on a core does not run for five sixths of the time, and
@@ -57,6 +57,6 @@ The controller's old plans named one proxy for three shelves at 40 regions of 10
 
 ## What is left
 - **Time that a host steals is still a fault,** though a virtual machine that asks for more loses more. We deleted the rule that a stand-in keeps a shelf for 15 s, and trusted probations to hold such a shelf.
-  That was wrong, and the rule [is back](early-bugs.md#a-stutter-that-followed-the-leader-sent-a-shelf-round-its-voters-again). The runs above were made without it. This has not been run on busy hosts.
+  That was wrong, and the rule [is back](bugs/early-bugs.md#a-stutter-that-followed-the-leader-sent-a-shelf-round-its-voters-again). The runs above were made without it. This has not been run on busy hosts.
 - A shelf does not return to a home that is full, so a stand-in may lead two until the load falls.
 - Hubs and relays are judged as before. A relay was changed about once in ten seconds among twelve full proxies, and up to six times in a collapse.

@@ -1,7 +1,7 @@
 # A host that steals time
 
 ## The problem
-On [400 real proxies](first-runs-of-the-target.md), three machines lost 35 to 45% of their time to their hosts. Their proxies kept their shelves, their roles and their clients, and two regions refused half a million reads.
+On [400 real proxies](runs/first-runs-of-the-target.md), three machines lost 35 to 45% of their time to their hosts. Their proxies kept their shelves, their roles and their clients, and two regions refused half a million reads.
 `fitness.Processor` counts only time that is neither run nor queued. On those machines the load read 100%, so nothing seemed lost. The delay that came of it also excused their late pongs.
 
 ## Was stolen time the whole cause?

@@ -1,7 +1,7 @@
 # Letting only a region's survivors count: safe, but not built
 
 ## The problem
-After a region is lost, a shelf may have three live voters. If one restarts before there is a fourth, it is unsure, and the shelf waits for an operator ([bug 33](bug-33-restart-after-a-lost-region.md)).
+After a region is lost, a shelf may have three live voters. If one restarts before there is a fourth, it is unsure, and the shelf waits for an operator ([bug 33](bugs/bug-33-restart-after-a-lost-region.md)).
 The two sure ones cannot know that it has not, together with the lost two, committed something and forgotten it.
 
 ## The options
@@ -18,7 +18,7 @@ The last line shows that the lost region must not count on its return, until the
 Suppose that Tokyo's cut ends just as Osaka's begins. Today Seoul's voter and Tokyo's two go on. Under either rule they wait for Osaka, and if that never returns, the shelf needs a recovery.
 
 So the rule trades one outage for another. The new one strikes with one region down at a time, where we promise to serve, and `confirm-disk` does not end it.
-Once the lost proxies are removed there is no such trade, and [the groups do without them](bug-1470-a-removed-voter-is-waited-for.md).
+Once the lost proxies are removed there is no such trade, and [the groups do without them](bugs/bug-1470-a-removed-voter-is-waited-for.md).
 
 ## A farewell
 A voter that stops gracefully could tell the live ones what its disk has, and count as sure if it returns with just that. In between it cannot have become sure without them, so it has forgotten nothing.

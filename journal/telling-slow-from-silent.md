@@ -1,8 +1,8 @@
 # Telling a slow link from a silent proxy
 
 ## The problem
-A client took a second without an answer for silence, and sent a copy. On a slow link the copies then starved each other ([bug 252](bug-252-copies-share-a-slow-link.md), [294](bug-294-more-copies-on-a-slow-link.md)).
-Each rule against that broke the way past a silent region ([263](bug-263-large-put-fails-with-a-silent-region.md), [278](bug-278-three-silent-proxies-use-up-a-short-timeout.md)). Six attempts failed, since all guessed from the same lack of news.
+A client took a second without an answer for silence, and sent a copy. On a slow link the copies then starved each other ([bug 252](bugs/bug-252-copies-share-a-slow-link.md), [294](bugs/bug-294-more-copies-on-a-slow-link.md)).
+Each rule against that broke the way past a silent region ([263](bugs/bug-263-large-put-fails-with-a-silent-region.md), [278](bugs/bug-278-three-silent-proxies-use-up-a-short-timeout.md)). Six attempts failed, since all guessed from the same lack of news.
 
 ## The options
 - **What the client's kernel knows** had been tried. A relay acknowledges everything at once, a paused proxy's kernel does too, and `fetch` shows none of it.

@@ -18,7 +18,7 @@ a write adds 1 to a version, a follow-up that is due runs once, and one with an 
 and has the real `fletch test` demand the same outcomes, results, reasons, rises of versions and final objects. On its first run it found one difference: the stand-in
 sent `"read":[]` where a client leaves it out, which moved the limit on a user's body by ten bytes.
 
-`fletch try` now runs on the same package. Its own reading of keys and JSON is gone, and with it [bug 440](bug-440-try-mends-what-a-cluster-refuses.md).
+`fletch try` now runs on the same package. Its own reading of keys and JSON is gone, and with it [bug 440](bugs/bug-440-try-mends-what-a-cluster-refuses.md).
 
 ## Decisions
 **Tests are in Starlark,** and not in each client's language. One runner serves users of all three, and CI needs only the program. The test's own code runs unmetered, since
@@ -50,4 +50,4 @@ The first twelve tests of the storefront, of which six depend on the seed, copie
 | 120 | 0.22 s | 1.0 s |
 | 1,200 | 1.2 s | 6.9 s |
 
-In a profile of the storefront's whole suite, three quarters of the runner's time was in the procedures themselves. Tests run one after another, but [their seeds now run side by side](building-at-ten-times.md).
+In a profile of the storefront's whole suite, three quarters of the runner's time was in the procedures themselves. Tests run one after another, but [their seeds now run side by side](runs/building-at-ten-times.md).

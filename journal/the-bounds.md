@@ -56,7 +56,7 @@ That count is for each shelf and for the atlas, at one time. A disk counts as ol
 each proxy that has a version of the atlas. Within about a second the atlas's leader is one too, and it passes that on to all. While most voters are unsure, they count only once every proxy has been asked what it knows,
 and no log may lead that lacks such a commit. This needs cluster version 2.
 
-An origin that votes in the shelf may go back with it. So from version 3 it confirms a write only once [a proxy outside the shelf](bug-1460-a-voter-is-its-own-witness.md) has saved the mark, unless there is none, or none has answered for half a second.
+An origin that votes in the shelf may go back with it. So from version 3 it confirms a write only once [a proxy outside the shelf](bugs/bug-1460-a-voter-is-its-own-witness.md) has saved the mark, unless there is none, or none has answered for half a second.
 The audit's `three-old-disks` plays that case. It is no bound: at version 3 it ends in `old_disks`.
 
 A witness may have joined after the copies were made. So restarted proxies that hear no atlas leader wait 5 s for others to dial them, and take the atlas of one whose key a member has signed. If it comes later, each proxy that it dials [stops and says `old_disks`](../docs/recovery.md#the-atlas-has-forgotten-a-proxy).
@@ -69,7 +69,7 @@ A witness may have joined after the copies were made. So restarted proxies that 
 > A: the same power cut. C: after the copies a proxy joins. It hears of a write, and is silent while all others are restored.
 > They have the same disks and hear the same in both, so whatever resumes in A without that proxy loses the write in C.
 
-A witness saves a mark before it answers its client, and gossip once a second. One that is removed or starts empty has gone back too. [Bug 1461](bug-1461-no-witness-is-left.md) lists the gaps that are no proven bounds. A witness does not dial proxies that it knows to be removed. A proxy is not waited for if the atlas had called it silent while the group still served and has had a leader since the restart,
+A witness saves a mark before it answers its client, and gossip once a second. One that is removed or starts empty has gone back too. [Bug 1461](bugs/bug-1461-no-witness-is-left.md) lists the gaps that are no proven bounds. A witness does not dial proxies that it knows to be removed. A proxy is not waited for if the atlas had called it silent while the group still served and has had a leader since the restart,
 or had yet to hear that it has started. If you confirm disks, nobody is waited for. So do not restore several proxies from copies of their disks. Start them empty instead: an empty disk gets a new identity, and counts as a lost replica.
 If a newer disk returns after such a loss, its replica catches up afresh. When its entries contradict the leader's, it first keeps its log in `store/aside`. That takes a roughly right wall clock, by which unsure voters choose their term.
 Its atlas gives way too, so what was confirmed after the restore holds. For that, the atlas's version leaps to one from the wall clock after a restart of all its voters.
@@ -153,7 +153,7 @@ A proof takes a round trip to the farthest voter of the proxy's own shelf, or if
 > The voters see the same bytes in both, so they serve it in both.
 
 The check of a date assumes that the holder's time was not ahead of the client's before the freeze. It takes the earlier of its shelf's time and that of most groups in which it votes,
-so one shelf's fast clocks do no harm. Fast clocks in most of those groups do harm only if [they make up for the freeze](bug-1171-fast-clocks-through-a-freeze.md). A request without a date assumes nothing of clocks.
+so one shelf's fast clocks do no harm. Fast clocks in most of those groups do harm only if [they make up for the freeze](bugs/bug-1171-fast-clocks-through-a-freeze.md). A request without a date assumes nothing of clocks.
 
 Whatever else the old shelf runs has no effect outside it. A message leaves only behind a proof from after its commit, so it can send only those that it had before the freeze.
 
@@ -206,7 +206,7 @@ From [journal/trust.md](trust.md):
   One that was frozen with both its clocks cannot tell that it was away, but [can serve nothing by itself](#a-freeze-through-a-revocation).
 - A token is judged again when a body that was waited for has come.
 - A proxy that reaches neither the atlas's leader nor most of its voters answers an unknown token with 503, since it may be new.
-  Its listings have every deploy and new token that was [confirmed](bug-190-most-proxies-vouch-for-an-old-atlas.md), and may lack one whose outcome was unknown.
+  Its listings have every deploy and new token that was [confirmed](bugs/bug-190-most-proxies-vouch-for-an-old-atlas.md), and may lack one whose outcome was unknown.
 - Removal and revocation take effect as the atlas spreads. A proxy that is cut off learns of them when it is back. Even through that proxy, a revoked token admits
   no proxy and changes nothing in the atlas.
 
@@ -243,7 +243,7 @@ Safety never depends on these. Getting an answer does.
   It then waits for that voter, or for an operator to [confirm disks](../docs/recovery.md#a-voter-has-merely-restarted). With one region lost, one more voter that dies *or restarts*
   can stop a shelf until the region is back or the lost replicas have been rebuilt. With `--replicas 3`, a shelf that has
   lost one voter cannot outlast the restart of another.
-  A voter of a new shelf is unsure too, until it has heard its first leader. A power cut that erases a region needs an operator: [a bound](bug-33-restart-after-a-lost-region.md).
+  A voter of a new shelf is unsure too, until it has heard its first leader. A power cut that erases a region needs an operator: [a bound](bugs/bug-33-restart-after-a-lost-region.md).
 - **A proxy takes requests only with a current atlas.** That is one which the atlas's leader, or over half of all proxies, have confirmed in the last 2 s.
   The leader does so only while it hears [most of the roll](#one-cluster). So a minority refuses, however many regions it spans. After a start or a lapse, a proxy also needs the atlases of two peers, one in another region.
   Proxies that have just started may have old disks, so they count only if all answer.
@@ -260,7 +260,7 @@ Safety never depends on these. Getting an answer does.
   0.7 s in vain for one of its objects, it goes to the shelf of that object's bucket and pulls its objects there, so that a backlog
   on the same objects shares each gathering. It then also waits for that shelf.
 - **Under `--placement pull`, a rush on one object** may be refused with 429, but can also
-  leave 504s and a backlog. In [the audit](the-first-audit.md#findings) a write took 30 s, and under a heavier load with further faults 77 s.
+  leave 504s and a backlog. In [the audit](runs/the-first-audit.md#findings) a write took 30 s, and under a heavier load with further faults 77 s.
 - **A holder that is slow but alive** hands its shelves to a fit voter with time to spare after about 2 s ([what counts as slow](../docs/alerts.md#fletchproxyunfit)). It keeps
   them if there is no such voter, or if it is only busy or shares its processor. Links that add under 50 ms, and the loss of under a fifth of its time, go unnoticed.
   A starved proxy keeps a shelf that is not its own for the first 15 s, since the cause may follow the shelf.

@@ -1,6 +1,6 @@
 # The door comes before a token's check
 
-**The problem** is [bug 1012](bug-1012-overload-outlasts-its-cause.md). By profiles, a refusal costs about 39 µs, of which 29 are in the socket's read and write. A signature costs about 220, and the rest of an operation about 170.
+**The problem** is [bug 1012](bugs/bug-1012-overload-outlasts-its-cause.md). By profiles, a refusal costs about 39 µs, of which 29 are in the socket's read and write. A signature costs about 220, and the rest of an operation about 170.
 
 Each figure is one run, on a machine whose host took a changing share. The independent client offered 13,000 a second to two cores, which serve about 5,500.
 The lab offered 20,000 to three cores, which serve about 10,000.

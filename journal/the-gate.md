@@ -1,6 +1,6 @@
 # The gate
 
-**The problem.** A full cluster collapsed, and stayed so after the cause had ended ([bug 1012](bug-1012-overload-outlasts-its-cause.md), [1903](bug-1903-a-short-cut-collapses-full-proxies.md), [1904](bug-1904-a-slow-region-collapses-the-rest.md)).
+**The problem.** A full cluster collapsed, and stayed so after the cause had ended ([bug 1012](bugs/bug-1012-overload-outlasts-its-cause.md), [1903](bugs/bug-1903-a-short-cut-collapses-full-proxies.md), [1904](bugs/bug-1904-a-slow-region-collapses-the-rest.md)).
 The door bounded counts, and a crowd raised them, since refusals earned starts. In bug 1903 on the timed simulator, rounds grew from 22 to 707 ms, and replication fell from 56% of the time to 14%.
 Long rounds set off resends, copies and elections, which made the crowd larger. Three rounds of further rules had not ended that.
 
@@ -157,4 +157,4 @@ One parser cannot disagree with itself, and one `allowForCopies` decides `refuse
 3. **A larger cache of tokens,** [as tried above](#why-four-cores-serve-fewer). And trace `busy-day` on too few cores.
 4. **An epoll set for clients,** which would save about 3 µs, and bring the rest of noticing within the bound.
 5. **The throttles and the lobby stay.** They bound strangers on a proxy that is idle, and the memory of handshakes, which the gate does not. Unusual requests are parsed within their share, and only then pass the gate.
-   Bugs [1301](bug-1301-copied-hellos-shut-newcomers-out.md) and [1302](bug-1302-a-first-request-overruns-its-timeout.md) are bounds of any proxy that cannot read all, and stay open.
+   Bugs [1301](bugs/bug-1301-copied-hellos-shut-newcomers-out.md) and [1302](bugs/bug-1302-a-first-request-overruns-its-timeout.md) are bounds of any proxy that cannot read all, and stay open.

@@ -33,7 +33,7 @@ has just been written, so that relays batch them; a quiet link never waits.
 That was not enough on one-core machines, where a proxy gets about a third of the core (steal was 24%, the tunnel 20%, and the
 machine's own housekeeping 17%): `hot-block.json` collapsed both before and after. On two cores it has a p99 of 227 ms, and the holder
 uses 0.59 of a core. So the large runs used two-core machines, until [one-thread.md](one-thread.md) made a proxy cheap enough for
-`peak` on one ([full-scale.md](full-scale.md)).
+`peak` on one ([full-scale.md](runs/full-scale.md)).
 
 The collapse also showed a wrong guess. Rationing began when the loop was 80% busy, and then throttled to 900 writes a second,
 because the time went to refusals and not to the hot object. A loop that batches is *meant* to be busy. It now goes by how long

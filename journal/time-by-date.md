@@ -1,7 +1,7 @@
 # Reading the time without a second round trip
 
 ## The problem
-Since [bug 160](bug-160-ctx-now-after-a-freeze.md), a call that reads `ctx.now` first asked a quorum for its clocks. Every real hold and checkout reads it.
+Since [bug 160](bugs/bug-160-ctx-now-after-a-freeze.md), a call that reads `ctx.now` first asked a quorum for its clocks. Every real hold and checkout reads it.
 It also ran twice, and could not [run ahead](hot-holder.md) on a hot holder's helper.
 
 ## What is possible

@@ -33,7 +33,7 @@ Sending them along the tree was built too, and lost: remote checkouts had a p99 
 The tree carries what many proxies want: news of moves, the atlas, and [watches](watches.md#along-the-tree-or-straight-to-the-holder). So by default its shape hardly touches a checkout, and we have not worked on it since.
 
 ## What we had wrong
-All of it was about who is alive or how far, and none about the shape. [journal/early-bugs.md](early-bugs.md) has each.
+All of it was about who is alive or how far, and none about the shape. [journal/early-bugs.md](bugs/early-bugs.md) has each.
 - A hub that could not hear went on talking, and so stayed in the tree. So did one whose answers all came 2 s late. Only a prompt answer to a ping counts now.
 - A region that was slow for some seconds seemed to have moved, and the tree was reshaped. A sample now counts for five to ten minutes.
 - Two proxies that disagreed about a hub bounced each request 64 times.

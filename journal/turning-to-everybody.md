@@ -1,7 +1,7 @@
 # Turning to everybody
 
 ## The problem
-A start of 480 proxies on one core each [never became calm](bug-862-everybody-asks-everybody.md). We guessed that all of them were polling each other for want of an atlas leader.
+A start of 480 proxies on one core each [never became calm](bugs/bug-862-everybody-asks-everybody.md). We guessed that all of them were polling each other for want of an atlas leader.
 
 **That guess was wrong.** The atlas had a steady leader from the 39th second, and most proxies were ready ten seconds later. The logs show 53 sick proxies, each of which lost links to over 200 different peers. A proxy should have 60 links.
 Of 57,000 reports of a lost link, 92% had one of those at an end. The two to five proxies that kept losing their links in calmer starts look the same: we counted 396 and 416 peers for two of them. So that was the same fault.

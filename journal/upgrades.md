@@ -10,7 +10,7 @@ parcels carry objects between them. And a receipt holds a digest of its request'
 ## How a format grows
 | Option | Verdict |
 |---|---|
-| Encode by name everywhere, or use protobuf, and skip unknown fields | Not built. An old replica that skips a field differs from its leader without a sign: [that was a bug once](early-bugs.md#a-replica-skipped-a-change-that-it-did-not-know). So a cluster version would be needed all the same |
+| Encode by name everywhere, or use protobuf, and skip unknown fields | Not built. An old replica that skips a field differs from its leader without a sign: [that was a bug once](bugs/early-bugs.md#a-replica-skipped-a-change-that-it-did-not-know). So a cluster version would be needed all the same |
 | Agree on a version for each link, and encode for it | Not built. Entries, snapshots and relayed frames are encoded once and read by many, some of them later. Every encoder would need a version passed to it |
 | msgp's `vartuple` | It reads a shorter tuple, but always writes the long one, and skips what it does not know. So there is no way back, and fingerprints change |
 | Leave a new field out while it is empty, and keep it empty until the version rises | Chosen |

@@ -61,7 +61,7 @@ The eighth comes from the pressures: the others stop at 70%, and everybody suffe
 new objects refused for everybody. A larger budget raises that number in proportion. While a crowd keeps memory at 70%, everybody's writes of over 4 KiB are refused. Objects that users create are not counted.
 
 ## Measured
-These are from [`fletch-lab attack`](reports/attacks/README.md#a-sale-and-receipts-attacked-by-valid-accounts), once on each build, on a busy machine of 32 cores.
+These are from [`fletch-lab attack`](runs/reports/attacks/README.md#a-sale-and-receipts-attacked-by-valid-accounts), once on each build, on a busy machine of 32 cores.
 The sale had seven regions of two proxies, and 200 honest checkouts a second. The lab looked for the event 200 times in the 20 s of each attack.
 
 | Attack | At c4de399: found in Osaka | Checkouts, median / p99, ms | Now: found in Osaka | Checkouts |

@@ -1,6 +1,6 @@
 # Watches
 
-Since [bug 8](bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
+Since [bug 8](bugs/bug-08-frozen-holder.md), a quorum confirms each read, and the holder's lease only keeps elections rare.
 
 **The problem.** A storefront needed five polling loops, and in `global-on-sale` a read of the seat map waits 160 ms at the median. The aim was 100,000 watchers of
 one sale, at most 400 ms behind at p99, for at most 10% of its holder's time and 20 KiB each. [The architecture](../docs/architecture.md#a-watch) says how it works now.
@@ -119,7 +119,7 @@ With these mended, the same starved run missed nothing, and showed the generator
 | **heartbeats with the stream's age, on busy streams too** | chosen. They ride on other writes, and the client compares only how far two clocks have run |
 
 A client that is behind says `stale` and passes the states on, since on a slow link it may never do better. If it stays behind it starts a new stream, which sheds the backlog.
-An old heartbeat makes it `stale` only if it had to wait for it ([bug 341](bug-341-late-heartbeats-leave-a-watch-live.md)). If all did, a caller that takes seconds over each event would be told `stale` and `live` for ever.
+An old heartbeat makes it `stale` only if it had to wait for it ([bug 341](bugs/bug-341-late-heartbeats-leave-a-watch-live.md)). If all did, a caller that takes seconds over each event would be told `stale` and `live` for ever.
 
 **What a watcher costs the lab.** The guess was JSON. Not scanning values saved only 14% (1.01 to 0.87 cores for 5,000 watchers, one run each on a busy machine). Of the 20 µs that remain for an event, 40% are
 the reads' system calls, 20% TLS, and 10% the scheduler. A poller of the lab's own would save perhaps half, and would no longer test Fletch's client. So watchers got machines of their own instead:
@@ -133,7 +133,7 @@ Apart from them it was late by 10, in a run with half as many watchers in all.
 
 ## A stream that stalls at the end
 A later run with 100,000 watchers failed in the same words: a watcher was live at its end, and lacked a write. Its generators were full again. We could not tell who was wrong,
-because the lab did not say why that watcher had left. So we made it say that, and starved generators on a small cluster ([the runs](reports/starved-watchers/README.md)).
+because the lab did not say why that watcher had left. So we made it say that, and starved generators on a small cluster ([the runs](runs/reports/starved-watchers/README.md)).
 
 **Our first guess was wrong.** We expected a starved client's timer for silence to fire before it had read its socket. Nine runs with busy loops, stops and a narrow link
 left up to 10,868 watchers without a write, and every one of them had been told `stale`. A client that is merely slow always finds old events in its socket, and says so.

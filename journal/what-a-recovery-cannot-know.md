@@ -26,5 +26,5 @@ So the permit stays as it is.
 2. The shelf is lost, and at T the same ID is made and sent for the first time. The other key got its value from another operation.
 
 The requests are the same bytes, and the disks that are left are the same. To run it would run it twice in the first. That holds for a bare UUID and for an earlier epoch alike,
-on every recovered key, and on every new key of a rebuilt bucket, since the lost shelf may have created it. [Bug 69](bug-69-retry-after-a-recovery.md) has two attempts that failed.
-It does not hold for the other keys of a restored cluster, which is [bug 1151](bug-1151-a-restored-cluster-refuses-bare-ids.md).
+on every recovered key, and on every new key of a rebuilt bucket, since the lost shelf may have created it. [Bug 69](bugs/bug-69-retry-after-a-recovery.md) has two attempts that failed.
+It does not hold for the other keys of a restored cluster, which is [bug 1151](bugs/bug-1151-a-restored-cluster-refuses-bare-ids.md).

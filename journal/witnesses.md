@@ -1,7 +1,7 @@
 # Witnesses: a group whose disks went back asks the rest of the cluster
 
 ## The problem
-Five voters outvote two old disks ([rejoining](rejoining.md)). With three or more, they resumed as after a power cut, and served old values without an error ([bug 3](bug-03-outdated-voters.md)).
+Five voters outvote two old disks ([rejoining](rejoining.md)). With three or more, they resumed as after a power cut, and served old values without an error ([bug 3](bugs/bug-03-outdated-voters.md)).
 Inside the group nothing can show the difference. But a confirmed write has always been heard of outside it, or at least by the proxy that answered the client.
 
 ## Options
@@ -44,7 +44,7 @@ Inside the group nothing can show the difference. But a confirmed write has alwa
 The simulator does not time the new code. Marking an answer and noting it take 31 ns together, and allocate nothing (`BenchmarkMarkOfAnAnswer`). We did not compare real clusters, since the machine was too busy to show so little.
 
 ## What is left
-- We had overlooked witnesses that join after the copies: [bug 395](bug-395-a-witness-that-joined-after-the-copies.md).
+- We had overlooked witnesses that join after the copies: [bug 395](bugs/bug-395-a-witness-that-joined-after-the-copies.md).
 - The model's search with witnesses has one entry or none. With two it did not end in four minutes, so the rule for a deposed leader has only its test.
-- Later fixes: [a message that outlasts the inquiry](bug-1193-a-message-outlasts-the-inquiry.md), [a snapshot over a differing log](bug-1316-a-snapshot-overwrites-a-differing-log.md), and [an origin that is a voter](bug-1460-a-voter-is-its-own-witness.md).
-- [Bug 1461](bug-1461-no-witness-is-left.md) has what remains.
+- Later fixes: [a message that outlasts the inquiry](bugs/bug-1193-a-message-outlasts-the-inquiry.md), [a snapshot over a differing log](bugs/bug-1316-a-snapshot-overwrites-a-differing-log.md), and [an origin that is a voter](bugs/bug-1460-a-voter-is-its-own-witness.md).
+- [Bug 1461](bugs/bug-1461-no-witness-is-left.md) has what remains.

@@ -11,7 +11,7 @@ Printing each window's load, processors and collections then showed five causes.
 |---|---|---|
 | A throttle returned its processors in mid-flood, since it sees about a third of what a connection costs | 4 processors, then 1, then 4, about once a second | arrivals keep theirs down to a sixteenth of a core |
 | Work on borrowed processors passed for load. We subtracted 1.5 times its timed part, but not its threads' waits | a load of 100, a gap of 12 ms and packets 12 to 20 ms apart, at 0.7 cores of five | meanwhile, the load is the time of the rounds (`server/loadclock.go`) |
-| [Respelling](bug-353-respelt-retry.md) a body of 256 KiB of names takes tens of milliseconds, and it paid 2 | rounds up to 100 ms apart, on one processor | a token parses one large body at a time and pays its real time (`admit/parsing.go`). That share borrows a processor too |
+| [Respelling](bugs/bug-353-respelt-retry.md) a body of 256 KiB of names takes tens of milliseconds, and it paid 2 | rounds up to 100 ms apart, on one processor | a token parses one large body at a time and pays its real time (`admit/parsing.go`). That share borrows a processor too |
 | Any frequent garbage earned a heap 448 MiB of room | 15 proxies with 50 MB live each took 560 MiB of fresh memory, and one round took 946 ms | at most three times the live heap |
 | 300 accounts spent five seconds of their rates at once, on args of thousands of values | nothing paced them, since each was a small operation | beyond 256 values a user's body pays first, and all users take those turns as one caller |
 
@@ -29,7 +29,7 @@ On a quiet machine, one run each. The limit is +100 ms at p99, and each figure i
 
 The last two had also failed before the first release. The first four changes were only measured together. The fifth alone took shoppers' calls under `crowd-args` from 506 to 59 ms at p99, on a busy machine.
 
-Fourteen more cases were withstood on the quiet machine, and the rest ran on five cores of a busy one. There `spin-everywhere` mostly fails: [bug 780](bug-780-endless-calls-on-shared-cores.md).
+Fourteen more cases were withstood on the quiet machine, and the rest ran on five cores of a busy one. There `spin-everywhere` mostly fails: [bug 780](bugs/bug-780-endless-calls-on-shared-cores.md).
 `sale-rejected` failed in two runs, in both of which syncs on the shared disk took over 100 ms. In three more, checkouts' p99 under attack was 30 to 45 ms. `crowd-small-args` added 56, 109 and 109 ms there.
 
 ## A crowd's arrival

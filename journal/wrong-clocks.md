@@ -20,7 +20,7 @@ All but the last were weighed on paper.
 The known time is in the atlas. Its leader moves it toward the wall clocks, by at most 1.25 times the monotonic time that has passed. A proxy adds the
 time since it got that version. We first meant to keep it in each process, but a proxy that restarts during the fault would believe the wrong clocks, and
 a bad time source often strikes at boot. Keeping it in each shelf fails for a shelf founded during the fault. The atlas now gets a new version every 30 s
-for this alone (at first every two minutes: see [bug 69](bug-69-retry-after-a-recovery.md)).
+for this alone (at first every two minutes: see [bug 69](bugs/bug-69-retry-after-a-recovery.md)).
 
 The same one-number shortcut was in three more places: a bucket's memory of deleted names, an archive's expiry, and an object's note of where its old
 receipts are. All four now use `object.Dates`.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/backup"
+	"github.com/halden-market/fletch/internal/cli/backup"
 )
 
 func init() { commands = append(commands, newBackup, newRestore, newVerify) }

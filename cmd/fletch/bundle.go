@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/halden-market/fletch/internal/cli/offline"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/shell/offline"
 )
 
 func init() { commands = append(commands, newBundle) }

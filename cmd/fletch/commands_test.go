@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/backup"
 	"github.com/halden-market/fletch/internal/core/format"
-	"github.com/halden-market/fletch/internal/shell/backup"
 )
 
 // expectRun runs a command, and checks its exit code and that it said something.

@@ -17,13 +17,13 @@ import (
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/examples/shop/demo"
 	"github.com/halden-market/fletch/examples/storefront"
+	"github.com/halden-market/fletch/internal/cli/place"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
-	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/server"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 func init() { commands = append(commands, newDev) }

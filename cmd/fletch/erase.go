@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/undo"
+	"github.com/halden-market/fletch/internal/cli/undo"
 )
 
 func init() { commands = append(commands, newErase) }
@@ -31,7 +31,7 @@ Backups, and whatever a consumer has copied, still have the values. See docs/era
 	}
 	wait := cmd.Flags().Bool("wait", false, "end only once the values are gone from all disks and memory, and fail if a proxy is absent")
 	// This spares a rolling restart, of about 7 s for each proxy. It is off because the values then stay in memory.
-	// Turn it on for all but the last of several erasures in a row. See journal/bug-1300-erased-values-stay-in-memory.md.
+	// Turn it on for all but the last of several erasures in a row. See journal/bugs/bug-1300-erased-values-stay-in-memory.md.
 	noRestart := cmd.Flags().Bool("no-restart", false, "with --wait, restart no proxy, so that a dump of its memory may still have the values")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, keys []string) error {
 		keys, calls := slices.Compact(slices.Sorted(slices.Values(keys))), newCallWait(out)

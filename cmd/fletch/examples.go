@@ -13,8 +13,8 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/examples/shop/demo"
 	"github.com/halden-market/fletch/examples/storefront"
+	"github.com/halden-market/fletch/internal/cli/backup"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/shell/backup"
 )
 
 // restoreOverExamples counts a cluster of `fletch dev` as new, if it has nothing but its examples, as they were created.

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/follow"
-	"github.com/halden-market/fletch/internal/shell/place"
+	"github.com/halden-market/fletch/internal/cli/follow"
+	"github.com/halden-market/fletch/internal/cli/place"
 )
 
 // following has the flags of fletch feed follow.

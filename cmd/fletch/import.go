@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/importer"
-	"github.com/halden-market/fletch/internal/shell/place"
+	"github.com/halden-market/fletch/internal/cli/importer"
+	"github.com/halden-market/fletch/internal/cli/place"
 )
 
 func init() { commands = append(commands, newImport) }

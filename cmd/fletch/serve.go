@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/halden-market/fletch/internal/cli/place"
 	"github.com/halden-market/fletch/internal/shell/erasure"
-	"github.com/halden-market/fletch/internal/shell/place"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
 	"github.com/halden-market/fletch/internal/shell/restart"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"

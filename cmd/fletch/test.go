@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halden-market/fletch/internal/shell/place"
-	"github.com/halden-market/fletch/internal/shell/testrunner"
+	"github.com/halden-market/fletch/internal/cli/place"
+	"github.com/halden-market/fletch/internal/cli/testrunner"
 )
 
 func init() { commands = append(commands, newTest) }

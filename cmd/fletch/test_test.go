@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halden-market/fletch/internal/cli/testrunner"
 	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
-	"github.com/halden-market/fletch/internal/shell/testrunner"
 )
 
 // inFolder goes to a new folder with some files, which are names and texts in turn.

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/offline"
+	"github.com/halden-market/fletch/internal/cli/testrunner"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
-	"github.com/halden-market/fletch/internal/shell/offline"
-	"github.com/halden-market/fletch/internal/shell/testrunner"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
 

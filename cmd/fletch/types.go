@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halden-market/fletch/internal/shell/offline"
-	"github.com/halden-market/fletch/internal/shell/typegen"
+	"github.com/halden-market/fletch/internal/cli/offline"
+	"github.com/halden-market/fletch/internal/cli/typegen"
 )
 
 func init() { commands = append(commands, newTypes) }

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/undo"
+	"github.com/halden-market/fletch/internal/cli/undo"
 )
 
 func init() { commands = append(commands, newHistory, newRevert) }

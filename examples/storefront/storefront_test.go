@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/examples/storefront"
-	"github.com/halden-market/fletch/internal/shell/testrunner/gotest"
+	"github.com/halden-market/fletch/internal/cli/testrunner/gotest"
 )
 
 //go:embed storefront_test.star

@@ -10,7 +10,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev/loopback"
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // plan is what a cluster's folder remembers, so that it can be resumed.

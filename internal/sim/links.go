@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // Links describes the way from each region to each other. The zero value has no limits.

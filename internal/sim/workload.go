@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // workload makes operations on objects whose values are whole numbers, some of them padded.

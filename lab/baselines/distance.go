@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // BestLeader is the region, of the first n, where one leader gives the shortest

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/internal/world"
 	"github.com/halden-market/fletch/lab/workload"
 )
 

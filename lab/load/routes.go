@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client/holders"
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 	"github.com/halden-market/fletch/lab/workload"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/shell/rawio"
+	"github.com/halden-market/fletch/internal/world"
 	"github.com/halden-market/fletch/lab/workload"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 	"github.com/halden-market/fletch/library/allot"
 )
 

@@ -3,7 +3,7 @@ package allot_test
 import (
 	"testing"
 
-	"github.com/halden-market/fletch/internal/shell/testrunner/gotest"
+	"github.com/halden-market/fletch/internal/cli/testrunner/gotest"
 )
 
 func TestTheProcedures(t *testing.T) { gotest.Run(t, "", 20) }

@@ -111,7 +111,7 @@ func TestEveryOpenBugHasAMarkedTestAndIsAKnownIssue(t *testing.T) {
 	_, issues, _ := strings.Cut(files(t, "README.md")["README.md"], "\n## Known issues\n")
 	issues, _, _ = strings.Cut(issues, "\n## ")
 	for name, text := range files(t, ".md") {
-		for _, bug := range finds(`^journal/bug-0*(\d+)-`, name) {
+		for _, bug := range finds(`^journal/bugs/bug-0*(\d+)-`, name) {
 			open, listed := strings.Contains(text, "State: open"), strings.Contains(issues, "("+name+")")
 			if marked[bug] != open || listed != open {
 				t.Errorf("%s is open: %t; has a marked test: %t; is a known issue: %t", name, open, marked[bug], listed)

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/cli/backup"
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/shell/backup"
-	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+	"github.com/halden-market/fletch/internal/shell/jsonl"
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 

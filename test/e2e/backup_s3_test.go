@@ -13,7 +13,7 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
-	"github.com/halden-market/fletch/internal/shell/backup"
+	"github.com/halden-market/fletch/internal/cli/backup"
 )
 
 // The nightly job runs on two machines, so that one may be down. Both find the prefix empty. The

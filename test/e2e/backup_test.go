@@ -20,9 +20,9 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/backup"
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/dev/issuer"
-	"github.com/halden-market/fletch/internal/shell/backup"
 )
 
 // s3 starts a server with the bucket "backups", and returns the environment that leads to it.

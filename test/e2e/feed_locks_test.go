@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/follow"
+	"github.com/halden-market/fletch/internal/cli/follow"
 )
 
 // heldUp is a table that calls a function after each step.

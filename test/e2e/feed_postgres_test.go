@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/follow"
+	"github.com/halden-market/fletch/internal/cli/follow"
 )
 
 // postgres starts a server that has only a socket in a folder of its own, and returns its URL.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/follow"
+	"github.com/halden-market/fletch/internal/cli/follow"
 )
 
 func TestAValueThatAnIndexRefusesIsNamed(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/shell/follow"
+	"github.com/halden-market/fletch/internal/cli/follow"
 )
 
 // losingCommit returns another URL for a database. Once armed, it loses one commit and all that follows it.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/follow"
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/shell/follow"
 )
 
 func psql(t *testing.T, url, statements string) string {

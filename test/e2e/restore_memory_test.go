@@ -15,7 +15,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+	"github.com/halden-market/fletch/internal/shell/jsonl"
 )
 
 // The import would fit twelve such proxies with room to spare. It takes about 3 GiB.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/backup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/issuer"
-	"github.com/halden-market/fletch/internal/shell/backup"
 )
 
 func TestARestoredClusterCanBeBackedUp(t *testing.T) {

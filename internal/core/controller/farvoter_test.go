@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // farVoterCluster has four proxies in each of ten regions, and returns the shelf of one in a region.

@@ -8,8 +8,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/sim/property"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 func roundTrip(a, b atlas.RegionID) time.Duration { return world.RTT(int(a), int(b)) }

@@ -13,7 +13,7 @@ import (
 	"net/http"
 	"unicode/utf8"
 
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // static/land.txt is Natural Earth's 1:110m land, which is in the public domain,

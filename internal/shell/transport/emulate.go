@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/shell/clock"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // ErrNotEmulated is the answer to a fault switch in production.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev/world"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // Options describe a comparison.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/dev/world"
 	"github.com/halden-market/fletch/internal/sim"
+	"github.com/halden-market/fletch/internal/world"
 )
 
 // farSale is a hot object in Osaka, far from the region of its name, and a proxy in Frankfurt that knows it to be hot.

@@ -19,7 +19,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
-	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+	"github.com/halden-market/fletch/internal/shell/jsonl"
 	"github.com/halden-market/fletch/internal/shell/runtimetune"
 )
 

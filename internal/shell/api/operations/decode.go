@@ -9,7 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
-	"github.com/halden-market/fletch/internal/shell/backup/jsonl"
+	"github.com/halden-market/fletch/internal/shell/jsonl"
 )
 
 // reader walks a JSON body without reflection. It keeps its first problem, after

@@ -1,0 +1,23 @@
+# The long checks, after the second round of fixes
+
+`.ci/deep` had never run whole, and still has not. Its stages ran one by one at 78e9e8e3, on a busy machine. [counted-twins](../counted-twins.md#four-deep-jobs) says what became of it.
+
+| Stage | Result |
+|---|---|
+| `mutation` | 1,136 of 1,179 breakages were caught. Seven more were on a second try, after a fault of the build cache. The other 36 had survived or no longer compiled. Each was mended and seen to be caught, but the stage has not run whole since |
+| `fuzz`, `race-stories`, `race-test`, `next-slips` | passed |
+| `race-lab` | found [bug 1869](../bugs/bug-1869-a-relay-marks-its-senders-message.md) |
+| `race-.` | no verdict: 28 packages passed, and the build cache failed the rest. The gate runs the shell's part |
+| `promises` | see [its results](../../audit/results/promises.md) |
+| `stress` | not run |
+
+## Fresh seeds
+| Commit | Seeds | Failed |
+|---|---|---|
+| ae33f184 | 5,304 | 0 |
+| 16883745, which has the last change of the core | 2,440 | 0 |
+| 16883745, with `--feeds` | 312 | 1 |
+
+**With `--feeds`, the checker asks too much in two ways.** Neither has been changed, since nobody was left to check a looser rule. The gate's seeds do not use that flag.
+- Seed 177562608045 compares the voters' copies while writes still go on. The follower that lacked the last record had it 200 ms later.
+- Two of 179 earlier seeds demanded that a page from leaders has a commit, while a leader's disk was stuck. The promise covers only what was confirmed. A story with such a disk fails in the same words, and its write is never answered.
