@@ -9,7 +9,7 @@ import (
 )
 
 func TestEmbeddedCopyIsCurrent(t *testing.T) {
-	root, err := os.ReadFile("../../../world.json")
+	root, err := os.ReadFile("../../world.json")
 	if err != nil {
 		t.Fatal(err)
 	}
