@@ -26,8 +26,9 @@ func (b Budget) Bodies() int { return min(int(b)/16, 32<<20) }
 // Answers is the share for large answers that their clients have yet to take.
 func (b Budget) Answers() int { return min(int(b)/16, 256<<20) }
 
-// Tokens is the share for users' tokens that have been verified.
-func (b Budget) Tokens() int { return min(int(b)/64, 64<<20) }
+// Tokens is the share for users' tokens that have been verified. Checking one again costs half as much
+// as its operation, so this takes what a small budget cannot spare.
+func (b Budget) Tokens() int { return min(max(int(b)-2*fixed, 0)/16, 256<<20) }
 
 // Connections is how many clients may be connected. An idle one costs a few
 // kilobytes, and a busy one ten times as much.
