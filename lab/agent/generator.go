@@ -191,6 +191,11 @@ func (g *Generator) Route(directory load.Directory, _ *None) error {
 	return g.with(func(w *work) error { w.driver.Route(directory); return nil })
 }
 
+// Cut has Play offer no more operations.
+func (g *Generator) Cut(None, *None) error {
+	return g.with(func(w *work) error { w.driver.Cut(); return nil })
+}
+
 // Begin starts a stage, unless it has been started already.
 func (g *Generator) Begin(cue Cue, _ *None) error {
 	return g.with(func(w *work) error {

@@ -64,7 +64,7 @@ func (m *meter) read(p *dev.Process, usage dev.Usage) report.Cost {
 	defer m.mu.Unlock()
 	usage.CPU = max(usage.CPU, m.cpu) // a reading that failed is made up for by the next
 	cost := m.cost
-	cost.Proxy = p.Name
+	cost.Proxy, cost.PID = p.Name, p.PID()
 	cost.CPU = usage.CPU - m.cpu
 	cost.PeakRSS = max(cost.PeakRSS, usage.RSS)
 	cost.Disk = disk

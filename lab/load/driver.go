@@ -103,6 +103,8 @@ type Driver struct {
 	throttledValve, lateValve jobQueue
 	// lag is how late the newest first attempt was.
 	lag atomic.Int64
+	// cut is set once Play is to offer no more.
+	cut atomic.Bool
 	// flying counts the operations that have an attempt open or may make one.
 	flying sync.WaitGroup
 	// stopAsking ends askInTime, which runs from Play until Resolve.

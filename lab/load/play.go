@@ -29,7 +29,7 @@ func (d *Driver) Play(ctx context.Context, start time.Duration) error {
 		for now := d.Now(); now < due && ctx.Err() == nil; now = d.Now() {
 			sleeper.Sleep(min(max(due-now, shortestSleep), time.Second))
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || d.cut.Load() {
 			break
 		}
 		p.offer(ctx, arrival)
@@ -43,6 +43,9 @@ func (d *Driver) Play(ctx context.Context, start time.Duration) error {
 	}
 	return ctx.Err()
 }
+
+// Cut has Play offer no more operations. Those that are under way go on.
+func (d *Driver) Cut() { d.cut.Store(true) }
 
 // play is Play under way. Only Play's own goroutine deals with the shoppers, so
 // that it never waits for their locks.

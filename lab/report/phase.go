@@ -233,6 +233,8 @@ type Cost struct {
 	PeakRSS, Disk                                             int64 // bytes
 	WANBytes, Moves, Visits, Migrations, Elections, Handovers float64
 	JWTChecks                                                 float64
+	// PID is that of its process at the phase's end, or 0 if it had none.
+	PID int
 	// CoreSeconds is how long its one serial thread was busy.
 	CoreSeconds float64
 	// Stolen is the share of the time wanted by the proxy's machine that its host gave to others.

@@ -27,14 +27,25 @@ func (c *runner) play(ctx context.Context) {
 	c.display.say("playing %s for %v", c.Layout.Name, c.Layout.Length())
 	start := time.Now().Add(runUp)
 	var all sync.WaitGroup
-	all.Go(func() { c.measure(ctx, start) })
+	playing, end := context.WithCancel(ctx)
+	defer end()
+	go c.followHolder(playing)
+	go func() {
+		select {
+		case <-c.Enough:
+			end()
+			c.cut(ctx)
+		case <-playing.Done():
+		}
+	}()
+	all.Go(func() { c.measure(ctx, playing, start) })
 	all.Go(func() {
 		faults, err := c.faults.Play(ctx, start, linger)
 		c.report.Faults = append(c.report.Faults, faults...)
 		c.fail(err)
 	})
 	all.Go(func() {
-		if err := c.profile(ctx, start); err != nil {
+		if err := c.profile(playing, start); err != nil {
 			c.warn("no profile of %s: %v", c.Profile.Proxy, err)
 		}
 	})
@@ -44,14 +55,30 @@ func (c *runner) play(ctx context.Context) {
 	all.Wait()
 }
 
+// cut ends the generators' play.
+func (c *runner) cut(ctx context.Context) {
+	c.fail(c.each(func(g *generator) error {
+		_, err := ask[agent.None](ctx, g, "Cut", agent.None{})
+		return err
+	}))
+}
+
+func (c *runner) followHolder(ctx context.Context) {
+	for c.FirstEventHeld != nil && fleet.Sleep(ctx, 250*time.Millisecond) {
+		if holder, err := c.faults.Find(ctx, workload.Aim{By: workload.HolderOfEvent}); err == nil {
+			c.FirstEventHeld(holder.Name)
+		}
+	}
+}
+
 // measure reads the proxies' costs at the start and at the end of every phase.
 // One reading does not wait for another, which a silent machine could hold up.
-func (c *runner) measure(ctx context.Context, start time.Time) {
+func (c *runner) measure(ctx, playing context.Context, start time.Time) {
 	readings := make([][]report.Cost, len(c.Layout.Phases)+1)
 	var all sync.WaitGroup
 	var before load.Progress
 	for i := range readings {
-		if !fleet.Sleep(ctx, time.Until(start.Add(c.Layout.Start(i)))) {
+		if !fleet.Sleep(playing, time.Until(start.Add(c.Layout.Start(i)))) {
 			break
 		}
 		lately := c.progressSince(ctx, &before)

@@ -65,6 +65,10 @@ type Config struct {
 	Progress io.Writer
 	// PhaseEnded, unless it is nil, hears what each phase came to as soon as it is over.
 	PhaseEnded func(Reading)
+	// FirstEventHeld, unless it is nil, hears a few times a second which proxy holds event 0.
+	FirstEventHeld func(proxy string)
+	// Enough may be closed to end the play early. All that has been played is still checked.
+	Enough <-chan struct{}
 	// These are called, unless nil, as soon as the run has no more use for those machines.
 	ReleaseProxies, ReleaseGenerators func()
 }

@@ -6,14 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
 	"github.com/halden-market/fletch/lab/baselines"
@@ -101,17 +97,9 @@ func (f *capacityFlags) run(command *cobra.Command, path string) error {
 
 // pin sets the first cores aside for the proxies, and moves this process to the others.
 func (f *capacityFlags) pin() error {
-	self, err := procfs.Self()
-	if err != nil {
-		return fmt.Errorf("this needs Linux: %w", err)
-	}
-	status, err := self.NewStatus()
+	cores, err := allowedCores()
 	if err != nil {
 		return err
-	}
-	var cores []string
-	for _, core := range status.CpusAllowedList {
-		cores = append(cores, strconv.FormatUint(core, 10))
 	}
 	if f.cores == 0 && len(cores) >= 14 {
 		f.cores = 6
@@ -122,14 +110,11 @@ func (f *capacityFlags) pin() error {
 		return fmt.Errorf("--proxy-cores must divide the %d proxies or be a multiple of them, and leave the generator 2 of the %d cores", size, len(cores))
 	}
 	for ofOne := range slices.Chunk(cores[:f.cores], max(f.cores/size, 1)) {
-		f.agent.Cores = append(f.agent.Cores, strings.Join(ofOne, ","))
+		f.agent.Cores = append(f.agent.Cores, coreList(ofOne))
 	}
 	own := cores[f.cores:]
-	if output, err := exec.Command("taskset", "-a", "-p", "-c", strings.Join(own, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
-		return fmt.Errorf("taskset: %w: %s", err, output)
-	}
 	runtime.GOMAXPROCS(len(own))
-	return nil
+	return pin(os.Getpid(), own)
 }
 
 // play does a run on the pinned cores. With phaseEnded, that is the only account of it.
