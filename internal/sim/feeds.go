@@ -52,6 +52,7 @@ func (ft *feedTrial) start(count int, length time.Duration) {
 		}
 		ft.cluster.After(pick(ft.rng, 0, ft.rng.between(0, length)), func() {
 			ft.cluster.createFeed(feed, func(created atlas.Feed) {
+				options.ReadsBack = true
 				consumer := ft.cluster.Consume(created, options)
 				ft.consumers = append(ft.consumers, consumer)
 				ft.cluster.After(min(pauseAfter, length), func() {

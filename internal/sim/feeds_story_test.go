@@ -114,6 +114,39 @@ func TestAFeedHasEachOfTheWritesThatShareAnEntry(t *testing.T) {
 	s.require(k.Changes == 52, "it has %d changes", k.Changes)
 }
 
+// Bug 2560. The courier's message is about another object, but its copy of the feed has the whole entry.
+func TestAFeedThatACourierServesIsNotAheadOfReads(t *testing.T) {
+	t.Parallel()
+	c, err := Start(Options{Seed: 1, Regions: 5, Proxies: 3, Settings: atlas.DefaultSettings()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	holder := c.Machine("osaka-1")
+	s := addFeed(&lostShelf{Cluster: c, t: t, shelf: c.atlas.Proxy(holder.ID()).Shelf}, time.Hour, roomyFeed)
+	other := s.keyIn("other", true)
+	s.put("osaka-1", s.key, "0")
+	s.put("osaka-1", other, "0")
+	s.Advance(5 * time.Second)
+	k := s.sleeper(ConsumerOptions{ReadsBack: true})
+	had := k.Changes
+
+	s.Watch(func(_, to *Machine, m wire.Message) bool {
+		if batch, ok := m.(*wire.CourierBatch); ok && batch.Shelf == s.shelf && k.Paused {
+			k.through, k.Paused = []*Machine{to}, false
+		}
+		return true
+	})
+	hear := s.Watch(func(from, to *Machine, m wire.Message) bool {
+		return to != holder || from.Region == holder.Region || !isOfGroup(m, s.shelf)
+	})
+	holder.Submit(s.Write(map[object.Key]string{s.key: "1"}), Timeout, func(node.Answer) {})
+	s.Machine("frankfurt-1").Submit(s.Write(map[object.Key]string{other: "1"}), Timeout, func(node.Answer) {})
+	s.require(s.Until(time.Second, func() bool { return k.Changes > had }), "the courier's feed lacks the change")
+	s.Advance(10 * time.Millisecond)
+	hear()
+	s.Advance(time.Second)
+}
+
 func TestAFeedIsConfirmedOnlyOnceEveryShelfHasIt(t *testing.T) {
 	s := newFeedStory(t, time.Hour, roomyFeed)
 	for _, id := range s.atlas.Shelf(s.shelf).Voters {

@@ -3,7 +3,7 @@ package custody
 // depSet is a dependency set: objects that uncommitted operations have used together,
 // directly or through others. A message about one of them reveals all those operations,
 // and no others. The rest of its entry has committed too, but nobody can know that yet.
-// So only reads of the set's objects need wait for what a courier has sent.
+// So only reads of the set's objects need wait for what a courier has sent, unless the shelf has a change feed (see courier.fed).
 //
 // The sets are a union-find: they merge and never split. An object leaves its set when its history ends.
 type depSet struct {
