@@ -129,6 +129,36 @@ func TestAStartFromBeforeTheRepairOfSlowClocksGetsAGap(t *testing.T) {
 	}
 }
 
+func TestSmallStepsThatRepairSlowClocksAreAddedUp(t *testing.T) {
+	for _, step := range []time.Duration{500 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(step.String(), func(t *testing.T) {
+			s, since := changeUnderSlowClocks(t, false)
+			for slow := slowBy - step; slow >= 0; slow -= step {
+				for _, m := range s.machines {
+					m.SetWallError(-slow)
+				}
+				s.Advance(2 * time.Second)
+			}
+			s.Advance(5 * time.Second)
+			s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, changefeed.Dropped)
+			s.finish(s.Consume(s.feed, ConsumerOptions{Since: s.moment()}), 0)
+		})
+	}
+}
+
+func TestClocksThatSwayAreNoStepOfTheClustersTime(t *testing.T) {
+	s := newFeedStory(t, time.Hour, roomyFeed)
+	since := s.moment()
+	s.write("osaka-1", 1)
+	for i := range 20 {
+		for _, m := range s.machines {
+			m.SetWallError(time.Duration(i%2) * 2 * time.Second)
+		}
+		s.Advance(3 * time.Second)
+	}
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 1)
+}
+
 func TestAFrozenProxyIsNoStepOfTheClustersTime(t *testing.T) {
 	s := newFeedStory(t, time.Hour, roomyFeed)
 	since := s.moment()

@@ -10,17 +10,25 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
-// stepToldFor is how long a proxy at least reports a step. It goes on until the next version of the atlas, which shows that there is a leader.
-const stepToldFor = time.Minute
+const (
+	// stepToldFor is how long a proxy at least reports a step. It goes on until the next version of the atlas, which shows that there is a leader.
+	stepToldFor = time.Minute
+	// A monotonic clock may lose one part in driftShare against a right wall clock.
+	driftShare = 10
+)
 
 // stepWatch keeps env.Env.Steady. It compares the dates that changes get with the monotonic clock. controller/steps.go says what for.
+// Small steps add up: what the cluster's time has gained is forgotten only as fast as drift could explain it.
 type stepWatch struct {
-	wall    replica.Epoch // the cluster's time at the last tick, or in an earlier run. It is 0 if neither knew it
+	wall    replica.Epoch // the cluster's time without those gains, as this run or an earlier one knew it. It is 0 if neither did
+	at      time.Duration // of the last tick
 	version atlas.Version // of the atlas, at the end of stepToldFor
 }
 
 // KnewTime takes the cluster's time as an earlier run knew it, counted on by a clock that has run since. It is called before the first round.
-func (n *Node) KnewTime(wall object.Millis) { n.steps.wall = replica.EpochOf(wall, n.env.Now) }
+func (n *Node) KnewTime(wall object.Millis) {
+	n.steps.wall, n.steps.at = replica.EpochOf(wall, n.env.Now), n.env.Now
+}
 
 func (w *stepWatch) tick(e *env.Env, clocks *clockSync) {
 	if !clocks.told {
@@ -28,8 +36,9 @@ func (w *stepWatch) tick(e *env.Env, clocks *clockSync) {
 	}
 	past := max(e.Past(), e.PastWithStop())
 	date := shelf.DateOf(clocks.wall(), past)
-	switch step := date - shelf.DateOf(w.wall.At(e.Now), past); {
-	case w.wall != 0 && step > env.StepTolerance:
+	stepped := w.wall != 0 && date-shelf.DateOf(w.wall.At(e.Now), past) > env.StepTolerance
+	switch {
+	case stepped:
 		e.Steady = env.Steadiness{Since: e.Now, SteppedTo: date}
 	case e.Steady.Since == 0 || date < e.Steady.SteppedTo-env.StepTolerance:
 		e.Steady = env.Steadiness{Since: e.Now}
@@ -38,7 +47,12 @@ func (w *stepWatch) tick(e *env.Env, clocks *clockSync) {
 	case e.View.Version > w.version:
 		e.Steady.SteppedTo = 0
 	}
-	w.wall = clocks.early
+	if drift := replica.Epoch((e.Now - w.at).Milliseconds() / driftShare); w.wall != 0 && !stepped {
+		w.wall = min(clocks.early, w.wall+drift)
+	} else {
+		w.wall = clocks.early
+	}
+	w.at = e.Now
 }
 
 // justStepped is changefeed.Store.JustStepped.
