@@ -97,6 +97,7 @@ type Driver struct {
 	routes     routes
 	budget     *budget
 	workerPool workerPool
+	alarms     alarms
 	// recorder notes measurements and records.
 	recorder jobQueue
 	// These pace the retries after a 429, and the other late ones.

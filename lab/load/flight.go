@@ -24,7 +24,7 @@ const (
 // flight is one operation, from when it is due until its last attempt is over.
 //
 // It has no goroutine of its own: an overloaded sale leaves hundreds of thousands
-// waiting. Each attempt borrows one, and one timer decides when the next starts.
+// waiting. Each attempt borrows one, and one alarm decides when the next starts.
 // Attempts stay open, so that late answers are checked too, unless another needs
 // the connection: see share.
 type flight struct {
@@ -38,7 +38,7 @@ type flight struct {
 
 	mu     sync.Mutex
 	record history.Record
-	timer  *time.Timer
+	alarm  *alarm
 	target *endpoint // of the newest attempt
 	turns  int       // times that it turned to another proxy
 	stay   bool      // the next attempt goes to target again
@@ -77,7 +77,7 @@ func (d *Driver) fly(ctx context.Context, op *workload.Op, due time.Duration, ru
 	f.mu.Lock()
 	f.record = history.Begin(op.Running(), now)
 	f.left = now
-	f.timer = time.AfterFunc(rules.Silence, f.wake)
+	f.wakeAt(now + rules.Silence)
 	first := f.aim(now)
 	if op.Duplicate {
 		second := &try{to: d.routes.turn(op.Region, 1, first.to, now), ready: now}
@@ -151,7 +151,7 @@ func (f *flight) depart(t *try, waited bool) {
 	f.mu.Lock()
 	needless := f.over && (waited || f.attempts > 1)
 	if !f.over {
-		f.wakeAt(now+f.rules.Silence, now)
+		f.wakeAt(now + f.rules.Silence)
 		f.heldBack = f.heldBack || now-t.ready > retryPause
 	}
 	if waited && f.attempts == 1 {
@@ -243,10 +243,13 @@ func (f *flight) fail(from *endpoint, reply Reply, now time.Duration) {
 		pause = max(pause, retryPause)
 	}
 	f.notBefore = max(f.notBefore, now+pause)
-	f.wakeAt(f.notBefore, now)
+	f.wakeAt(f.notBefore)
 }
 
-func (f *flight) wakeAt(at, now time.Duration) { f.timer.Reset(min(at, f.due+f.rules.Timeout) - now) }
+func (f *flight) wakeAt(at time.Duration) {
+	f.alarm.cancel()
+	f.alarm = f.alarms.set(min(at, f.due+f.rules.Timeout), f.Now, f.wake)
+}
 
 func (f *flight) wake() {
 	now := f.Now()
@@ -272,16 +275,16 @@ func (f *flight) next(now time.Duration) *try {
 	case now >= f.due+f.rules.Timeout || f.ctx.Err() != nil:
 		f.giveUp(now)
 	case now < f.notBefore:
-		f.wakeAt(f.notBefore, now)
-	case f.queued() > 0: // its departure sets the timer again
-		f.wakeAt(f.due+f.rules.Timeout, now)
+		f.wakeAt(f.notBefore)
+	case f.queued() > 0: // its departure sets the alarm again
+		f.wakeAt(f.due + f.rules.Timeout)
 	case !f.failed && now < f.copyAt():
-		f.wakeAt(f.copyAt(), now)
+		f.wakeAt(f.copyAt())
 	case len(f.open) >= maxOpen || len(f.open) > 0 && f.loyal(now):
-		f.wakeAt(now+f.rules.Silence, now)
+		f.wakeAt(now + f.rules.Silence)
 		f.supersede()
 	default:
-		f.wakeAt(f.due+f.rules.Timeout, now)
+		f.wakeAt(f.due + f.rules.Timeout)
 		if len(f.open) > 0 {
 			f.routes.suspect(f.target, f.rules.Silence, now)
 			f.supersede()
@@ -315,7 +318,7 @@ func (f *flight) giveUp(now time.Duration) {
 
 func (f *flight) end(how ending) {
 	f.over = true
-	f.timer.Stop()
+	f.alarm.cancel()
 	f.supersede()
 	for _, t := range f.open {
 		f.heldBack = f.heldBack || !t.departed && how.at-t.ready > retryPause
