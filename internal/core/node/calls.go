@@ -8,6 +8,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/core/timeshare"
 )
 
 const (
@@ -21,6 +23,10 @@ const (
 type ProcedureStats struct {
 	Name                        string // like "shop.hold"
 	Succeeded, Rejected, Errors uint64
+	// Time is the processor time of all its runs, also of those that came to nothing.
+	Time time.Duration
+	// Costly counts the runs that took longer than timeshare.CheapTime. Such calls share a quarter of the proxy's thread.
+	Costly uint64
 }
 
 // callTallies make the errors of procedures seen, which to a caller look much like "sold out".
@@ -72,6 +78,15 @@ func (c *callTallies) count(call *object.Call, status object.Status, fault strin
 		t.Succeeded++
 	default:
 		t.Rejected++
+	}
+}
+
+// spend adds a run, whatever has become of it.
+func (c *callTallies) spend(call *object.Call, cost procedure.Cost) {
+	t := c.tally(procedureName{call.Module, call.Function})
+	t.Time += cost.Measured
+	if cost.Time > timeshare.CheapTime {
+		t.Costly++
 	}
 }
 

@@ -126,7 +126,7 @@ func (b *Batch) Next() *Result {
 	for key, in := range b.graph.inputsOf(j)[:j.call.Op.Writes] {
 		b.slots[in.slot].value = result.After[key]
 	}
-	b.scheduler.round.used += result.Cost.Time
+	b.scheduler.count(&j.call, result.Cost)
 	return result
 }
 
