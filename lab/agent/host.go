@@ -44,7 +44,9 @@ type Roster struct {
 	Run string
 	Access
 	NoDelays bool
-	Seeds    []dev.Spec
+	// TraceShare is the share of their requests that the proxies trace.
+	TraceShare float64
+	Seeds      []dev.Spec
 	// Proxies are those that should be running here. First is the name of the one
 	// that bootstraps the cluster, until it has done so.
 	Proxies []dev.Spec
@@ -60,8 +62,9 @@ type Death struct {
 
 // Host keeps a machine's proxies.
 type Host struct {
-	steal StealMeter
-	agent *Agent
+	steal     StealMeter
+	collector collector
+	agent     *Agent
 
 	// creating guards created, which is nil unless Create has made the cluster here.
 	creating sync.Mutex
@@ -120,6 +123,11 @@ func (h *Host) open(roster *Roster) error {
 	trust, err := roster.Trust()
 	if err := errors.Join(err, checkSpecs(roster.Seeds...)); err != nil {
 		return err
+	}
+	if roster.TraceShare > 0 {
+		if site.Args, err = h.collector.start(h.agent.ctx, roster.TraceShare); err != nil {
+			return err
+		}
 	}
 	h.site = site
 	h.admin = rest.NewAdmin(roster.Bundle.AdminToken, trust)

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/internal/shell/api"
 	"github.com/halden-market/fletch/lab/report"
@@ -41,6 +43,7 @@ func (h *Host) Measure(_ None, costs *[]report.Cost) error {
 			p.meter.scrape(h.agent.ctx, h.admin, p.Process, 3*time.Second)
 			(*costs)[i] = p.meter.read(p.Process, usage)
 			(*costs)[i].Stolen = stolen
+			(*costs)[i].Traces = h.collector.take(p.Name)
 		})
 	}
 	all.Wait()
@@ -106,9 +109,13 @@ func (m *meter) count(pid int, metrics string) {
 		api.MetricJWTChecks: &m.cost.JWTChecks, api.MetricCoreBusy: &m.cost.CoreSeconds,
 		api.MetricWANBytes: &m.cost.WANBytes, api.MetricMoves: &m.cost.Moves, api.MetricVisits: &m.cost.Visits,
 		api.MetricMigrations: &m.cost.Migrations, api.MetricElections: &m.cost.Elections, api.MetricHandovers: &m.cost.Handovers,
+		"fletch_disk_sync_seconds_sum": &m.cost.SyncSeconds,
 	} {
 		*total += m.advance(name, sumOf(metrics, name))
 	}
+	kernel, ready := threadSeconds(pid)
+	m.cost.KernelSeconds += m.advance("kernel", kernel)
+	m.cost.ReadySeconds += m.advance("ready", ready)
 	for _, found := range refusalLine.FindAllStringSubmatch(metrics, -1) {
 		if more := m.advance(found[1], sumOf(found[0], api.MetricRefusals)); more > 0 {
 			if m.cost.Refusals == nil {
@@ -117,6 +124,20 @@ func (m *meter) count(pid int, metrics string) {
 			m.cost.Refusals[found[2]] += more
 		}
 	}
+}
+
+// threadSeconds is how long a process's threads have run in the kernel, and have waited for a processor. Only Linux tells.
+func threadSeconds(pid int) (kernel, ready float64) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Stat(); err == nil {
+			kernel += procfs.ProcStat{STime: stat.STime}.CPUTime()
+		}
+		if stat, err := thread.Schedstat(); err == nil {
+			ready += time.Duration(stat.WaitingNanoseconds).Seconds()
+		}
+	}
+	return kernel, ready
 }
 
 // refusalLine finds a series' name with its labels, and its reason.

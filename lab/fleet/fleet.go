@@ -32,6 +32,7 @@ type Config struct {
 	Run string
 	agent.Access
 	NoDelays         bool
+	TraceShare       float64
 	Regions, Proxies int
 	Machines         []*Machine
 	// Died is told, once each, of the proxies that end without an order.
@@ -186,7 +187,7 @@ func (f *Fleet) CollectDeaths(ctx context.Context) {
 func (f *Fleet) roster(machine *Machine) agent.Roster {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	roster := agent.Roster{Run: f.config.Run, Access: f.config.Access, NoDelays: f.config.NoDelays, Seeds: f.seeds}
+	roster := agent.Roster{Run: f.config.Run, Access: f.config.Access, NoDelays: f.config.NoDelays, TraceShare: f.config.TraceShare, Seeds: f.seeds}
 	if !f.bootstrapped {
 		roster.First = f.members[0].Name
 	}

@@ -237,6 +237,10 @@ type Cost struct {
 	PID int
 	// CoreSeconds is how long its one serial thread was busy.
 	CoreSeconds float64
+	// KernelSeconds is the part of CPU that was the kernel's. ReadySeconds is how long its threads waited for a processor, and SyncSeconds its logs for their disk.
+	KernelSeconds, ReadySeconds, SyncSeconds float64
+	// Traces is empty unless the run asks for them.
+	Traces []Trace
 	// Stolen is the share of the time wanted by the proxy's machine that its host gave to others.
 	Stolen float64
 	// Refusals counts the operations that it answered with 429 or 503, by reason.
@@ -271,6 +275,7 @@ func (p *Phase) Charge(costs []Cost) {
 	p.ProxyDiskMB = spread(ran, func(c Cost) float64 { return float64(c.Disk) / (1 << 20) })
 	p.StolenShare = spread(ran, func(c Cost) float64 { return c.Stolen })
 	p.MaxRSSMB = p.ProxyRSSMB.Max
+	p.Time = timeUse(costs, p.Seconds)
 }
 
 func spread(costs []Cost, of func(Cost) float64) Spread {

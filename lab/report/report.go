@@ -199,6 +199,7 @@ type Phase struct {
 	Lateness      Lateness         `json:"generator_late_ms"`
 	Timeline      Timeline         `json:"timeline"`
 	Watch         *Watch           `json:"watch,omitempty"` // nil without watchers
+	Time          *TimeUse         `json:"time,omitempty"`  // nil without traces
 }
 
 // Watch says how well a phase's watchers were served. A lag runs from a write's answer

@@ -41,6 +41,8 @@ type Config struct {
 	OtherProgram bool
 	// NoDelays leaves the world's delays to the network.
 	NoDelays bool
+	// TraceShare is the share of requests that are traced, for report.TimeUse.
+	TraceShare float64
 	// Issuer signs the shoppers' JWTs, if the layout has Users. If it is nil they get one for ES256.
 	Issuer   *issuer.Key
 	Machines []*fleet.Machine
@@ -172,7 +174,7 @@ func newRunner(config Config, abort context.CancelCauseFunc) *runner {
 
 func (c *runner) setUp(ctx context.Context) (err error) {
 	c.fleet, err = fleet.New(fleet.Config{
-		Run: c.run, Access: c.Access, NoDelays: c.NoDelays, Regions: c.Layout.Regions, Proxies: c.Layout.Proxies,
+		Run: c.run, Access: c.Access, NoDelays: c.NoDelays, TraceShare: c.TraceShare, Regions: c.Layout.Regions, Proxies: c.Layout.Proxies,
 		Machines: c.Machines, Died: c.died, Rerouted: func(d load.Directory) { c.reroute(ctx, d) },
 	})
 	if err != nil {
