@@ -23,6 +23,7 @@ Testers and the fixing found those from 100 on. [early-bugs](bugs/early-bugs.md)
 | [where-checkout-stands](runs/where-checkout-stands.md) | `peak` beside the first release, and `brownout`, three times each |
 | [first-runs-of-the-target](runs/first-runs-of-the-target.md) | `record-sale` on 400 real proxies, and 1,000 machines of one core |
 | [final-runs-of-the-target](runs/final-runs-of-the-target.md) | those runs on the final code, with bad days and a long run |
+| [where-the-time-goes](runs/where-the-time-goes.md) | the stages of a checkout, and the use of each proxy, in a record sale on 400 |
 
 ## The foundations
 These were written after the fact.
