@@ -147,6 +147,19 @@ func TestAFeedThatACourierServesIsNotAheadOfReads(t *testing.T) {
 	s.Advance(time.Second)
 }
 
+// Bug 2560. The other voters commit without their leader's disk, and it applies nothing that it has not saved.
+func TestAFeedIsNotAheadOfTheReadsOfALeaderWithASlowDisk(t *testing.T) {
+	s := newFeedStory(t, time.Hour, roomyFeed)
+	s.write("osaka-1", 1)
+	k := s.sleeper(ConsumerOptions{ReadsBack: true})
+	holder, had := s.Machine("osaka-1"), k.Changes
+	k.through, k.Paused = s.In("tokyo"), false
+	holder.SetDiskDelay(700 * time.Millisecond)
+	holder.Submit(s.Write(map[object.Key]string{s.key: "1"}), Timeout, func(node.Answer) {})
+	s.require(s.Until(600*time.Millisecond, func() bool { return k.Changes > had }), "no follower's feed has the change")
+	s.Advance(2 * time.Second)
+}
+
 func TestAFeedIsConfirmedOnlyOnceEveryShelfHasIt(t *testing.T) {
 	s := newFeedStory(t, time.Hour, roomyFeed)
 	for _, id := range s.atlas.Shelf(s.shelf).Voters {

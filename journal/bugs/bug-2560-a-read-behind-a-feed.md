@@ -14,8 +14,10 @@ The long read was no read. The lab enters each change of a feed as a read that l
 But any replica serves a feed, and the courier's copy has every write of the entry. So a consumer could get a change, read its key, and be given the value before it. One that fills a cache in that way would keep the old value.
 It is as old as feeds.
 
-**Fix.** While a shelf has a feed, a courier's commit exposes all of its objects. A read of one that is changing then waits until the leader has heard of that commit. Reads of other objects wait for nothing.
+The new check found a second way after that one was closed, in one seed of 325. A leader applies only what is on its own disk, but its followers can commit without it, and are told so. With a slow disk its reads were 400 ms behind their feeds.
+
+**Fix.** While a shelf has a feed, any entry that a follower may have applied exposes all of its objects. A read of one that is changing then waits until the leader has applied that entry too. Reads of other objects wait for nothing.
 
 **What lost.** A replica could serve only what its leader has called committed. That needs a second commit index in each feed's store, and in the copies that repair makes from it. The wait that it would save is at most the leader's own round trip to a quorum.
 
-**Test.** `TestAFeedThatACourierServesIsNotAheadOfReads`. The simulator's consumers compared changes with what had committed, and never with reads. They now read back the last change of each page.
+**Test.** `TestAFeedThatACourierServesIsNotAheadOfReads` and `TestAFeedIsNotAheadOfTheReadsOfALeaderWithASlowDisk`. The simulator's consumers compared changes with what had committed, and never with reads. They now read back the last change of each page.

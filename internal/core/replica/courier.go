@@ -44,6 +44,9 @@ func (g *Group) SendNow(to []object.ProxyID) uint64 {
 	return g.log.last()
 }
 
+// Behind counts the committed entries that this replica has yet to apply, since they are not on its own disk.
+func (g *Group) Behind() uint64 { return g.vote.Commit - min(g.applied, g.vote.Commit) }
+
 // Acknowledged reports whether a sure follower has told this leader that it holds an entry.
 func (g *Group) Acknowledged(id object.ProxyID, index uint64) bool {
 	return g.lead != nil && g.lead.followers[id] != nil && g.lead.followers[id].acked.sure >= index
