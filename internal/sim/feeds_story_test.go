@@ -151,12 +151,19 @@ func TestAFeedThatACourierServesIsNotAheadOfReads(t *testing.T) {
 func TestAFeedIsNotAheadOfTheReadsOfALeaderWithASlowDisk(t *testing.T) {
 	s := newFeedStory(t, time.Hour, roomyFeed)
 	s.write("osaka-1", 1)
-	k := s.sleeper(ConsumerOptions{ReadsBack: true})
-	holder, had := s.Machine("osaka-1"), k.Changes
-	k.through, k.Paused = s.In("tokyo"), false
+	var consumers []*Consumer
+	for range 6 { // some will ask the leader, and wait for it
+		consumers = append(consumers, s.sleeper(ConsumerOptions{Since: changefeed.Now, ReadsBack: true}))
+	}
+	holder := s.Machine("osaka-1")
 	holder.SetDiskDelay(700 * time.Millisecond)
 	holder.Submit(s.Write(map[object.Key]string{s.key: "1"}), Timeout, func(node.Answer) {})
-	s.require(s.Until(600*time.Millisecond, func() bool { return k.Changes > had }), "no follower's feed has the change")
+	s.Advance(200 * time.Millisecond)
+	for _, k := range consumers {
+		k.through, k.Paused = s.In("tokyo"), false
+	}
+	s.Advance(400 * time.Millisecond)
+	s.require(slices.ContainsFunc(consumers, func(k *Consumer) bool { return k.Changes > 0 }), "no follower's feed has the change")
 	s.Advance(2 * time.Second)
 }
 
