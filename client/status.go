@@ -154,7 +154,7 @@ type ShelfStatus struct {
 	Stranded bool `json:"stranded"`
 	// Timeless is set while the clocks that its holder hears disagree, so that calls which need the time wait.
 	Timeless bool `json:"timeless,omitempty"`
-	// NoRoom is set while it keeps a voter that is leaving or gone, since no other proxy has room for it.
+	// NoRoom is set while it waits for room: to replace a voter, to get back all its places, or to retire.
 	NoRoom bool `json:"no_room,omitempty"`
 }
 

@@ -91,6 +91,7 @@ These were written after the fact.
 | [real-delays](real-delays.md) | what jitter and loss between regions cost |
 | [patience](patience.md) | how long followers wait for a silent leader |
 | [beats](beats.md) | replacing a busy holder at the speed of the network |
+| [room](room.md) | one cost and one limit for where replicas go |
 | [missed-voters](missed-voters.md) | replacing a dead voter in two seconds |
 | [closed-ports](closed-ports.md) | crash waves with all objects, and where a real failover's time went |
 | [survivors](survivors.md) | a rule for restarts after a region's loss, and why it was not built |

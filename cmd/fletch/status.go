@@ -177,8 +177,8 @@ func describeTrouble(w io.Writer, s *client.Status) {
 			fmt.Fprintf(w, "%s has %d healthy voters of %d.\n", name, len(shelf.Healthy), len(shelf.Voters))
 		}
 		if shelf.NoRoom {
-			fmt.Fprintf(w, "%s keeps a voter that is leaving or gone, since no other proxy has ROOM for it. A leave waits for that. "+
-				"Add a proxy in that voter's region, or delete objects. Its voters: %s.\n", name, describeVoters(s, &shelf))
+			fmt.Fprintf(w, "%s waits for ROOM, to get a new voter or to retire. A leave waits for that too. "+
+				"Add proxies in its voters' regions, or delete objects. Its voters: %s.\n", name, describeVoters(s, &shelf))
 		}
 		if shelf.Timeless {
 			fmt.Fprintf(w, "%s cannot tell the time, since the clocks of %s disagree. Procedures that use it wait, and follow-ups may. "+

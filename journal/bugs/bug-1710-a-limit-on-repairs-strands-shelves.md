@@ -17,4 +17,4 @@ Found by: a test of a fix of [bug 1306](bug-1306-survivors-pass-their-memory.md)
 
 **Test.** `TestAShelfOfAFullClusterOutlivesThreeVotersThatDieInTurn` fails with the limit.
 
-**Cost.** Bug 1306 is open again.
+**Cost.** Bug 1306 was open again, until [the rules of room were replaced](../room.md).

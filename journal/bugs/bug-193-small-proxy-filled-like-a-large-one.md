@@ -10,6 +10,6 @@ Found by: a tester of the fixes of the door
 
 **Fix.** It compares how full their shares are. The shelves planned for that proxy now come to 65%. It was measured at 102% all the same, because its share there is only 5 MiB: by reading, the rest is the log of up to 3 MiB that a shelf's leader keeps, which the controller does not count.
 
-**Tests.** `TestRoomIsJudgedByHowFullProxiesAreAndNotByTheirBytes`.
+**Tests.** `TestAStepMayFillAProxyAsFarAsItsShelfNeedsIt`, since [the rules of room were replaced](../room.md).
 
 **Cost.** A shelf keeps its dead voters if only small, full proxies could replace them.

@@ -10,6 +10,6 @@ Found by: an attempt to break the fix of [bug 287](bug-287-a-newcomer-adopts-wit
 
 **Fix.** That check is undone: a home that is up always votes in its shelf. Adoption still checks for room.
 
-**Test.** `TestAHomeVotesThoughAnotherShelfHasTakenItsRoom`.
+**Test.** `TestNoOtherShelfTakesTheRoomThatAHomeNeeds`, since [the rules of room were replaced](../room.md).
 
 **Cost.** It opened [bug 305](bug-305-a-home-returns-with-less-memory.md), whose fix leaves out only a home that is smaller than its voters. As before bug 287's fix, a home's own shelf may take it beyond 70% of its share.

@@ -13,7 +13,7 @@ Found by: the fixing of [bug 287](bug-287-a-newcomer-adopts-without-room.md), of
 **Fix.** A home that lacks room is left out only if it has less memory than one of the shelf's voters, and the shelf would take it beyond its whole share, or beyond 70% by itself.
 So with equal memory nothing changes. After `--retire-after` the shelf retires into one that has room, and the home gets a new one.
 
-**Tests.** `TestAHomeThatReturnsWithLessMemoryWaitsForRoom`, `TestAHomeThatStaysTooSmallGetsAnotherShelf`, `TestAHomeIsLeftOutOnlyIfItIsTooSmall`.
+**Tests.** `TestAHomeThatReturnsWithLessMemoryWaitsForRoom`, `TestAHomeThatStaysTooSmallGetsAnotherShelf`, `TestNoOtherShelfTakesTheRoomThatAHomeNeeds`.
 
 **Cost.** The cluster is unsettled during that wait, and for as long as no shelf has room to inherit. The status does not say why, and a new leader of the atlas begins the wait again.
 A small home may still be filled to its whole share. And a proxy first loads what is on its disk, whatever its `--memory`, and keeps the replicas in which it was not replaced.

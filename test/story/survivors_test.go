@@ -1,11 +1,13 @@
 package story_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -26,10 +28,8 @@ func fillEveryProxy(s *story.Stage, percent int) map[string]int {
 	return shares
 }
 
+// Bug 1306.
 func TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare(t *testing.T) {
-	if knownbug.Fails(t, 1306, `a survivor has \d+% of its share`) {
-		return
-	}
 	story.Run(t, func(s *story.Stage) {
 		shares := fillEveryProxy(s, 90)
 		for _, m := range s.In("seoul") {
@@ -56,4 +56,158 @@ func TestAShelfOfAFullClusterOutlivesThreeVotersThatDieInTurn(t *testing.T) {
 		}
 		s.Expect("osaka-2", key, `"kept"`)
 	})
+}
+
+// fillAlike gives every shelf of three regions of three the same objects, and every proxy the same share, of which the fullest uses a percentage.
+func fillAlike(t *testing.T, percent int) (s *story.Stage, share int) {
+	t.Parallel()
+	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 3, Settings: atlas.DefaultSettings(), Segment: 32 << 10}) // logs are then as small a part of the share as on a real proxy
+	if err != nil {
+		t.Fatal(err)
+	}
+	s = &story.Stage{Cluster: c, T: t}
+	for _, m := range s.Machines() {
+		for range 8 {
+			s.MustPut(m.Name, s.UnusedKey(m.Name), filler("x", object.MaxValueBytes))
+		}
+	}
+	s.Advance(30 * time.Second)
+	for _, m := range s.Machines() {
+		share = max(share, m.Core().Stats().Memory*100/percent)
+	}
+	setMemory(s, share)
+	s.Advance(20 * time.Second)
+	s.MustSettle()
+	return s, share
+}
+
+func setMemory(s *story.Stage, share int) {
+	for _, m := range s.Machines() {
+		m.SetMemory(share)
+	}
+}
+
+// keepWriting creates an object of some size on the shelf of each running proxy, every five seconds, and deletes it again.
+func keepWriting(s *story.Stage, length time.Duration, bytes int) {
+	for end := s.Now() + length; s.Now() < end; s.Advance(5 * time.Second) {
+		for _, m := range running(s) {
+			if s.Atlas().Proxy(m.ID()).State == atlas.Up {
+				key := s.UnusedKey(m.Name)
+				if a := s.Put(m.Name, key, filler("x", bytes)); a.Outcome.Status != object.Succeeded {
+					s.T.Fatalf("a write gets %s, and the proxies are so many percent full: %v", story.Describe(a.Outcome), percents(s))
+				}
+				s.MustPut(m.Name, key, "")
+			}
+		}
+	}
+}
+
+func percents(s *story.Stage) (full []int) {
+	for _, m := range running(s) {
+		full = append(full, 100*m.Core().Stats().Memory/m.Core().Stats().MemoryLimit)
+	}
+	return full
+}
+
+func waitsForRoom(s *story.Stage) bool {
+	return slices.ContainsFunc(s.Status("osaka-1").Shelves, func(shelf atlas.ShelfStatus) bool { return shelf.NoRoom })
+}
+
+// Bug 2500.
+func TestLeavesThatDoNotFitWaitAndHaveNoWriteRefused(t *testing.T) {
+	s, share := fillAlike(t, 62)
+	leavers := []string{"osaka-3", "tokyo-3", "seoul-3"}
+	s.Command("osaka-1", atlas.Command{Leave: leavers})
+	keepWriting(s, 90*time.Second, 5<<10)
+	if !waitsForRoom(s) {
+		t.Error("the status does not say that room is lacking")
+	}
+	setMemory(s, 2*share)
+	s.Await("the end of the leaves", func() bool {
+		return !slices.ContainsFunc(leavers, func(name string) bool { return s.Atlas().ProxyNamed(name) != nil })
+	})
+}
+
+// Bug 2501.
+func TestTheStatusSaysWhenARetirementWaitsForRoom(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		id := s.Shelf("osaka-2")
+		enlarge(s, "osaka-2")
+		for _, m := range s.Machines() {
+			m.SetMemory(1 << 20)
+		}
+		s.Advance(3 * time.Second)
+		spare := s.Add("osaka")
+		spare.SetMemory(1 << 30)
+		s.Add("osaka").SetMemory(1 << 30)
+		s.Advance(10 * time.Second)
+		s.Command("osaka-1", atlas.Command{Leave: []string{"osaka-2"}})
+		s.Advance(s.Atlas().Settings.RetireAfter + 10*time.Second)
+		if shelf := s.Atlas().Shelf(id); shelf.State != atlas.Open || !slices.Contains(shelf.Voters, spare.ID()) || s.Atlas().ProxyNamed("osaka-2") != nil {
+			t.Fatalf("the leave has not ended, or the shelf has found a successor: %+v", shelf)
+		}
+		if !waitsForRoom(s) {
+			t.Error("the status does not say that room is lacking")
+		}
+		setMemory(s, 1<<30)
+		s.Await("its retirement", func() bool { return s.Atlas().Shelf(id).Ended() })
+	})
+}
+
+func TestAThirdOfAFullClusterDiesInTurnAndNoCheckoutIsRefused(t *testing.T) {
+	s, share := fillAlike(t, 78)
+	for _, name := range []string{"osaka-3", "tokyo-3", "seoul-3"} {
+		s.Machine(name).Kill()
+		s.Advance(2 * time.Second)
+		keepWriting(s, 30*time.Second, 100)
+	}
+	for _, shelf := range s.Status("osaka-1").Shelves {
+		if len(shelf.Healthy) <= len(shelf.Voters)/2+1 {
+			t.Errorf("shelf %d has no voter to spare: %v of %v", shelf.ID, shelf.Healthy, shelf.Voters)
+		}
+	}
+	if !waitsForRoom(s) {
+		t.Error("the status does not say that room is lacking")
+	}
+	setMemory(s, 3*share)
+	s.Await("five voters for every shelf", func() bool {
+		return !slices.ContainsFunc(s.Atlas().Shelves, func(shelf atlas.Shelf) bool { return !shelf.Ended() && len(shelf.Voters) != 5 })
+	})
+}
+
+func TestAPlainRestartCopiesNoReplica(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		for _, name := range []string{"osaka-2", s.MachineOf(s.Status("osaka-1").Leader).Name} {
+			before, m := s.Atlas(), s.Machine(name)
+			stepAsideAndExit(s, m)
+			s.Advance(6 * time.Second)
+			m.Restart()
+			s.MustSettle()
+			for _, was := range before.Shelves {
+				if now := s.Atlas().Shelf(was.ID); now.Planned != was.Planned {
+					t.Errorf("for a restart of %s, shelf %d has gone from %v to %v", name, was.ID, was.Voters, now.Voters)
+				}
+			}
+		}
+	})
+}
+
+func TestAProxyThatRestartsLosesItsPlaceOnceAnotherVoterDies(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		id := s.Shelf("frankfurt-2")
+		voters := votersOf(s, id)
+		stepAsideAndExit(s, voters[1])
+		s.Advance(2 * time.Second)
+		voters[2].Kill()
+		if !s.Until(3*time.Second, func() bool { return !votesIn(s, voters[1], id) && !votesIn(s, voters[2], id) }) {
+			t.Errorf("the shelf keeps the voters %v", votersOf(s, id))
+		}
+	})
+}
+
+func stepAsideAndExit(s *story.Stage, m *sim.Machine) {
+	m.StepAside()
+	s.Advance(10 * time.Millisecond)
+	s.Await("its handovers", func() bool { return m.Core().Stats().Shelves+m.Core().Stats().Pending == 0 })
+	m.Kill()
 }

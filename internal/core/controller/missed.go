@@ -17,6 +17,9 @@ import (
 // reports, and not by the controller's clock. It begins when the proxy's own report is overdue, or when another finds its port closed.
 // Such a proxy is missed, and another takes its place in each group whose leader misses it too. In a shelf that is a
 // neighbour, so no region's share of the voters changes. All else waits until the proxy is absent.
+//
+// A proxy that said that it was stopping is probably being restarted, and copies of all its replicas would be wasted.
+// So it keeps its place in each group that misses nobody else.
 
 // missedAfter is the time in which most proxies report. What the operator has added to ReplaceAfter lets a restart pass without copies.
 func missedAfter(settings atlas.Settings) time.Duration {
@@ -65,6 +68,9 @@ func (l *layout) misses(group object.ShelfID, id object.ProxyID) bool {
 		return false
 	}
 	health := l.health(group)
+	if l.restarts(id) && len(health.Healthy) >= len(health.Voters)-1 {
+		return false
+	}
 	return !slices.Contains(health.Healthy, id) && len(health.Healthy) > len(health.Voters)/2
 }
 
@@ -80,7 +86,7 @@ func (l *layout) doWithout(missed []object.ProxyID) {
 // staying lists the voters of a shelf that keep their places, and those that are missed and have a free neighbour to take theirs.
 func (l *layout) staying(s *atlas.Shelf) (staying, relieved []object.ProxyID) {
 	taken := slices.Clone(s.Voters)
-	free := func(id object.ProxyID) bool { return !slices.Contains(taken, id) && !l.room.lacks(id, s) }
+	free := func(id object.ProxyID) bool { return !slices.Contains(taken, id) && !l.room.lacks(id, s, repair) }
 	for _, id := range s.Voters {
 		voter := l.atlas.Proxy(id)
 		neighbours := l.proxies[voter.Region]

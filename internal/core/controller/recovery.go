@@ -111,7 +111,7 @@ func (p recoveryPlanner) createSuccessor(lost []object.ShelfID) object.ShelfID {
 	home := p.next.Proxy(first.Home)
 	for _, region := range layout.byDistance(first.Region, nil) {
 		if !slices.Contains(layout.proxies[home.Region], home.ID) && len(layout.proxies[region]) > 0 {
-			home = p.next.Proxy(slices.MinFunc(layout.proxies[region], layout.byLoad))
+			home = p.next.Proxy(slices.MinFunc(layout.proxies[region], layout.byCost))
 		}
 	}
 	return shelfPlanner{p.plan}.create(layout, home)

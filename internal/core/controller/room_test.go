@@ -8,28 +8,31 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-func TestRoomIsJudgedByHowFullProxiesAreAndNotByTheirBytes(t *testing.T) {
+func TestAStepMayFillAProxyAsFarAsItsShelfNeedsIt(t *testing.T) {
+	const size, share = 1 << 20, 10 << 20
 	for _, c := range []struct {
-		what                             string
-		has, share, voterHas, voterShare int
-		lacks                            bool
+		what             string
+		has, logs, share int
+		fits             []need
 	}{
-		{"a small proxy is spared beside a large one with more bytes", 800, 1000, 900, 6000, true},
-		{"a small proxy helps a large one that is as full", 800, 1000, 4800, 6000, false},
-		{"a large proxy helps a small one that is as full", 4800, 6000, 800, 1000, false},
-		{"a voter that has reported no share is taken to be as large", 800, 1000, 800, 0, false},
+		{"no write would be refused", 5 * size, 0, share, []need{planned, repair, rescue}},
+		{"large writes would be refused", 6 * size, 0, share, []need{repair, rescue}},
+		{"its logs count", 5 * size, size, share, []need{repair, rescue}},
+		{"checkouts would be refused", 8 * size, 0, share, []need{rescue}},
+		{"all of its share would be taken", 9 * size, 0, share, nil},
+		{"a larger proxy has more room", 9 * size, 0, 2 * share, []need{planned, repair, rescue}},
+		{"it has no limit", 9 * size, 0, 0, []need{planned, repair, rescue}},
 	} {
 		a := cluster(3, 1, 1, 1)
-		id, voter := a.Proxies[0].ID, a.Proxies[1].ID
-		s := &atlas.Shelf{ID: 1, Voters: []object.ProxyID{voter}}
+		id, s := a.Proxies[0].ID, &atlas.Shelf{ID: 1, Voters: []object.ProxyID{a.Proxies[1].ID}}
 		r := &room{
 			next:  a,
-			news:  &news{proxies: []*proxyNews{nil, {share: c.share}, {share: c.voterShare}}},
-			sizes: map[object.ShelfID]int{s.ID: 100},
-			bytes: map[object.ProxyID]int{id: c.has, voter: c.voterHas},
+			news:  &news{proxies: []*proxyNews{nil, {share: c.share, logs: c.logs}}},
+			sizes: map[object.ShelfID]int{s.ID: size},
+			bytes: map[object.ProxyID]int{id: c.has},
 		}
-		if r.lacks(id, s) != c.lacks {
-			t.Errorf("it is not so that %s", c.what)
+		if fits := slices.DeleteFunc([]need{planned, repair, rescue}, func(why need) bool { return r.lacks(id, s, why) }); !slices.Equal(fits, c.fits) {
+			t.Errorf("where %s, the steps %v fit, and not %v", c.what, fits, c.fits)
 		}
 	}
 }
@@ -116,55 +119,29 @@ func TestARecoveryPrefersProxiesWithRoomButWaitsForNone(t *testing.T) {
 		if size < large && slices.Contains(successor.Voters, smallest) {
 			t.Errorf("a shelf of %d bytes is recovered on the small proxy", size)
 		}
-		if size == heavy && !newRoom(&plan{next: a, news: f.news}).lacks(smallest, successor) {
+		if size == heavy && !newRoom(&plan{next: a, news: f.news}).lacks(smallest, successor, rescue) {
 			t.Error("the small proxy may join the successor before that has been filled")
 		}
 	}
 }
 
-func TestAHomeVotesThoughAnotherShelfHasTakenItsRoom(t *testing.T) {
+func TestNoOtherShelfTakesTheRoomThatAHomeNeeds(t *testing.T) {
 	f := newFixture()
 	a := f.withShelves()
 	for _, p := range a.Proxies {
 		f.news.proxy(p.ID).share = large
 	}
-	s := a.Shelf(1)
-	s.Voters = leftOut(slices.Clone(s.Voters), []object.ProxyID{s.Home})
+	own := a.Shelf(1)
+	other := &a.Shelves[slices.IndexFunc(a.Shelves, func(s atlas.Shelf) bool { return !slices.Contains(s.Voters, own.Home) })]
+	own.Voters = leftOut(slices.Clone(own.Voters), []object.ProxyID{own.Home})
+	f.news.shelf(own.ID).Bytes, f.news.shelf(other.ID).Bytes = large/2, large/2
 	l := newLayout(a)
-	l.room = &room{next: a, news: f.news, sizes: map[object.ShelfID]int{s.ID: large * 2 / 5}, bytes: map[object.ProxyID]int{s.Home: large * 2 / 5}}
-	if !l.room.lacks(s.Home, s) {
-		t.Fatal("the home has room")
+	l.room = newRoom(&plan{next: a, news: f.news})
+	if !l.room.lacks(own.Home, other, rescue) {
+		t.Error("another shelf may take its room")
 	}
-	if voters := l.voters(s); !slices.Contains(voters, s.Home) {
-		t.Errorf("the voters %v leave out the home, %d", voters, s.Home)
-	}
-}
-
-func TestAHomeIsLeftOutOnlyIfItIsTooSmall(t *testing.T) {
-	for _, c := range []struct {
-		what                     string
-		has, size, share, others int
-		votes                    bool
-	}{
-		{"an equal home votes, however full it is", 600, 750, 1000, 1000, true},
-		{"a small home takes what its predecessor can have had", 400, 400, 1000, 8000, true},
-		{"a small home is not taken beyond its share", 600, 500, 1000, 8000, false},
-		{"a small home is not filled by its shelf alone", 0, 750, 1000, 8000, false},
-	} {
-		f := newFixture()
-		a := f.withShelves()
-		s := a.Shelf(1)
-		s.Voters = leftOut(slices.Clone(s.Voters), []object.ProxyID{s.Home})
-		l := newLayout(a)
-		l.room = &room{next: a, news: f.news, sizes: map[object.ShelfID]int{}, bytes: map[object.ProxyID]int{s.Home: c.has}}
-		l.room.grow(s, c.size)
-		for _, p := range a.Proxies {
-			f.news.proxy(p.ID).share = c.others
-		}
-		f.news.proxy(s.Home).share = c.share
-		if !l.room.lacks(s.Home, s) || slices.Contains(l.voters(s), s.Home) != c.votes {
-			t.Errorf("it is not so that %s", c.what)
-		}
+	if voters := l.voters(own); !slices.Contains(voters, own.Home) {
+		t.Errorf("the voters %v leave out the home, %d", voters, own.Home)
 	}
 }
 

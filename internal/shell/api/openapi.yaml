@@ -1747,7 +1747,7 @@ components:
               healthy: {$ref: "#/components/schemas/Names"}
               objects: {type: integer}
               short: {type: boolean, description: It has fewer healthy voters than it should.}
-              no_room: {type: boolean, description: "It keeps a voter that is leaving or gone, since no other proxy has room for it. Absent if false."}
+              no_room: {type: boolean, description: "It waits for room: to replace a voter, to get back all its places, or to retire. Absent if false."}
               timeless: {type: boolean, description: "The clocks that its holder hears disagree, so calls that need the time wait. Absent if false."}
               stranded: {type: boolean, description: It has no holder and too few voters up to elect one.}
         hot:

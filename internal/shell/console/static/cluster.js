@@ -101,7 +101,7 @@ function shelfTrouble(shelf, complete) {
   if (shelf.state !== "open") return { tone: "warn", who, what: `${at} is ${shelf.state}` };
   if (!shelf.holder) return { tone: "bad", who, what: `${at} has no holder` };
   if (shelf.timeless) return { tone: "bad", who, what: `${at} cannot tell the time, since its voters' clocks disagree. Procedures that use it wait` };
-  if (shelf.no_room) return { tone: "warn", who, what: `${at} keeps a voter that is leaving or gone, since no other proxy has room for it` };
+  if (shelf.no_room) return { tone: "warn", who, what: `${at} waits for room, to get a new voter or to retire` };
   if (shelf.short) return { tone: "warn", who, what: `${at} has ${shelf.healthy.length} of ${shelf.voters.length} replicas` };
   if (shelf.holder !== shelf.home) return { tone: "warn", who, what: `${at} is held by ${shelf.holder}, standing in for ${shelf.home}` };
 }
