@@ -285,18 +285,24 @@ rotation:
 
 # The commits of the releases, oldest first. Any commit's source and program are unpacked and built from the history, in a folder that searches skip.
 RELEASES ?= 1261a67a 4fe11fcb 86c36ac3
+# Those from which a cluster is upgraded one proxy at a time.
+ROLLING = 86c36ac3
 OLD = bin/.old/$*
-.PHONY: old-clients keep next-release next-upgrade next-slips $(RELEASES:%=upgrade-%) $(RELEASES:%=old-clients-%)
+.PHONY: old-clients keep next-release next-upgrade next-slips upgrade-older $(ROLLING:%=upgrade-%) $(RELEASES:%=old-clients-%)
 
 bin/.old/%/fletch:
 	rm -rf $(@D) && mkdir -p $(@D)
 	git archive $* go.mod go.sum client clients cmd examples internal library | tar -x -C $(@D)
 	go build -C $(@D) -buildvcs=false -ldflags '-X main.stamp=$*' -o fletch ./cmd/fletch
 
-# Upgrades a loaded cluster from each release, and back. Then that release's command line works new proxies.
-upgrade: $(RELEASES:%=upgrade-%)
-$(RELEASES:%=upgrade-%): upgrade-%: bin/.old/%/fletch
+# Upgrades a loaded cluster from a release, and back. Then that release's command line works new proxies.
+upgrade: $(ROLLING:%=upgrade-%) upgrade-older
+$(ROLLING:%=upgrade-%): upgrade-%: bin/.old/%/fletch
 	go test -C test -count 1 -timeout 15m -v ./e2e -run '^TestUpgradeUnderLoad|^TestTheLastRelease' -release $(abspath $<)
+
+# Takes clusters of the releases before those to this one, by the changelog's two ways.
+upgrade-older: $(RELEASES:%=bin/.old/%/fletch)
+	go test -C test -count 1 -timeout 15m -v ./e2e -run '^TestAnOlderCluster' -older-releases $(abspath bin/.old)
 
 # Each release's clients pass their own tests against this tree's proxies. The Go tests build the module above them, so they are pointed here.
 old-clients: $(RELEASES:%=old-clients-%)
@@ -335,7 +341,7 @@ bugs:
 		/^State: / { printf "| [%d](%s) | %s | %s |\n", number, FILENAME, title, $$2 }' journal/bugs/bug-*.md | sort -t '[' -k 2n
 
 # These targets build the programs once, and name them to their tests. See internal/testprogram.
-USE_PROGRAMS := test-rest test-e2e slow quiet-e2e race-client audit clients monitoring rotation next-upgrade $(RELEASES:%=upgrade-%)
+USE_PROGRAMS := test-rest test-e2e slow quiet-e2e race-client audit clients monitoring rotation next-upgrade upgrade-older $(ROLLING:%=upgrade-%)
 $(USE_PROGRAMS): build
 $(USE_PROGRAMS): export FLETCH_BINARY := $(CURDIR)/bin/fletch
 $(USE_PROGRAMS): export FLETCH_LAB_BINARY := $(CURDIR)/bin/fletch-lab

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 )
@@ -96,9 +95,6 @@ func (c *Client) ListFollowUpsOf(ctx context.Context, key string, state FollowUp
 	}
 	var page FollowUpPage
 	err := c.do(ctx, &request{method: http.MethodGet, path: "/v1/follow-ups?" + query.Encode(), serial: true}, &page)
-	if key != "" { // a proxy of the first release ignores it
-		page.FollowUps = slices.DeleteFunc(page.FollowUps, func(f FollowUp) bool { return !slices.Contains(f.Write, key) && !slices.Contains(f.Read, key) })
-	}
 	return page, err
 }
 
@@ -140,7 +136,7 @@ type DroppedFollowUps struct {
 }
 
 // DropFollowUps removes all follow-ups of a state for good, or with a target those for one procedure or endpoint.
-// It stops when the request's time is up: call it again while it names unfinished shelves. At cluster version 2 it always names all.
+// It stops when the request's time is up: call it again while it names unfinished shelves.
 func (c *Client) DropFollowUps(ctx context.Context, state FollowUpState, target string) (DroppedFollowUps, error) {
 	query := url.Values{"state": {string(state)}}
 	if target != "" {

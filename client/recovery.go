@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"time"
 )
 
@@ -71,26 +70,9 @@ func (c *Client) Recovery(ctx context.Context, shelf uint32) (Recovery, error) {
 	return recovery, err
 }
 
-// CheckRecoverable refuses a cluster that may have proxies of the first release. Those would
-// publish a plan without a review, and cannot use a survivor that runs a later release.
-func (s *Status) CheckRecoverable() error {
-	if s.ClusterVersion != 1 {
-		return nil
-	}
-	return &Error{Outcome: Refused, Status: http.StatusBadRequest, Code: "invalid", Detail: "this release recovers shelves only from cluster version 2 on: " +
-		"install it on every proxy, `fletch remove --force` those that are gone for good, and run `fletch raise-version` first"}
-}
-
 // PlanRecovery is RecoverSince, but the recovery publishes nothing until its plan is approved.
 // The shelf is given up at once, all the same.
 func (c *Client) PlanRecovery(ctx context.Context, shelf uint32, assumeStopped bool, since uint64) (Change, error) {
-	status, err := c.Status(ctx)
-	if err == nil {
-		err = status.CheckRecoverable()
-	}
-	if err != nil {
-		return Change{}, err
-	}
 	return c.change(ctx, recoverPath(shelf, assumeStopped, since)+"&review=true")
 }
 

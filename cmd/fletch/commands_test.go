@@ -129,19 +129,6 @@ func TestAShelfInAnOutageIsNotSaidToNeedNoRecovery(t *testing.T) {
 	}
 }
 
-func TestABulkDropAtVersion2AdvisesRaisingIt(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodDelete {
-			_, _ = w.Write([]byte(`{"dropped":0,"unfinished":[1,2,3]}`))
-			return
-		}
-		_ = json.NewEncoder(w).Encode(client.Status{Complete: true, ClusterVersion: 2})
-	}))
-	defer server.Close()
-	t.Setenv("FLETCH_TOKEN", "t")
-	expectRun(t, "", []string{"follow-ups", "drop", "--all", "--url", server.URL}, 1, "may be left", "fletch raise-version")
-}
-
 func TestAWordForOneShelfGivesUpNoSurvivorOfAnother(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {

@@ -15,8 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/node"
-	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func init() { commands = append(commands, newFollowUps) }
@@ -141,12 +139,7 @@ func newFollowUpsStep(verb, short, past string, step func(*client.Client, contex
 			return hinted(errors.New("give either IDs or --all"), "`fletch follow-ups list --state failed` shows the IDs")
 		}
 		if *all && verb == "drop" {
-			status, err := c.Status(ctx)
-			if err != nil {
-				return err
-			} else if status.ClusterVersion >= int(node.DropsSince) {
-				return chosen.dropInBulk(ctx, c, out, status.ClusterVersion)
-			}
+			return chosen.dropInBulk(ctx, c, out)
 		}
 		// All are listed first, since one that is retried may fail again at once.
 		var found []client.FollowUp
@@ -186,15 +179,12 @@ func newFollowUpsStep(verb, short, past string, step func(*client.Client, contex
 }
 
 // dropInBulk goes on for as long as the shelves that are unfinished make progress.
-func (s *selection) dropInBulk(ctx context.Context, c *client.Client, out *printer, version int) error {
+func (s *selection) dropInBulk(ctx context.Context, c *client.Client, out *printer) error {
 	for total := 0; ; {
 		step, err := c.DropFollowUps(ctx, client.FollowUpState(s.state), s.target)
 		total += step.Dropped
 		if err != nil || step.Dropped == 0 || len(step.Unfinished) == 0 {
 			s.unanswered = step.Unfinished
-			if err == nil && version < int(wire.ChasesSince) && len(step.Unfinished) > 0 {
-				err = hinted(fmt.Errorf("at cluster version %d, follow-ups whose objects were moving may be left", version), "run `fletch raise-version`, and then this again")
-			}
 			return cmp.Or(err, s.checkWhole(), out.line(map[string]int{"dropped": total}, "%d dropped", total))
 		}
 	}

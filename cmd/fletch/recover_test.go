@@ -30,24 +30,6 @@ func onlyReads(t *testing.T, answers map[string]any) *client.Client {
 	return c
 }
 
-// Bugs 1031 and 1051. A proxy of the first release refuses none of this, and ignores what it does not know.
-func TestNothingIsLeftToAProxyOfTheFirstReleaseToRefuse(t *testing.T) {
-	c := onlyReads(t, map[string]any{
-		"/v1/status":             client.Status{Complete: true, ClusterVersion: 1, Shelves: []client.ShelfStatus{{ID: 7, Stranded: true}}},
-		"/v1/shelves/7/recovery": client.Recovery{Done: true},
-		"/v1/follow-ups":         client.FollowUpPage{FollowUps: []client.FollowUp{{Write: []string{"a"}}, {Write: []string{"b"}, Read: []string{"a"}}, {Write: []string{"c"}}}},
-	})
-	for _, flag := range []string{"", "--review", "--assume-stopped"} {
-		expectRun(t, "", strings.Fields("recover 7 --accept-data-loss "+flag), 1, "only from cluster version 2")
-	}
-	if _, err := c.PlanRecovery(t.Context(), 7, false, 1); err == nil {
-		t.Error("the client asks for a review")
-	}
-	if page, err := c.ListFollowUpsOf(t.Context(), "a", "pending", "", 10); err != nil || len(page.FollowUps) != 2 {
-		t.Errorf("the follow-ups of one key are %+v: %v", page.FollowUps, err)
-	}
-}
-
 // Bug 1150.
 func TestARecoveryBehindAnUnapprovedPlanSaysSoAndFails(t *testing.T) {
 	onlyReads(t, map[string]any{

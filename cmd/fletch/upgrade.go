@@ -24,7 +24,7 @@ func newRaiseVersion() *cobra.Command {
 proxy can go back to the release before. Afterwards none can, so take a backup first.
 
 It is refused unless every proxy is up and supports that version, as fletch status shows.`,
-		Example: "  fletch raise-version 3",
+		Example: "  fletch raise-version 4",
 		Args:    exactly(1),
 	}
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {

@@ -68,7 +68,7 @@ func TestTheFirstReleaseStaysAsItWas(t *testing.T) {
 	if digest := digestOf(t, 1); digest != "3134e734e99c3d7b" {
 		t.Errorf("the golden files of version 1 have been edited, and now have the digest %s", digest)
 	}
-	if format.Layout != "4" || format.Oldest != 1 || format.Released < 1 {
-		t.Error("this build would refuse the peers and data folders of the first release")
+	if format.Layout != "4" || format.ThisBuild().Check(format.At(1).Lifted()) != nil || format.Released < 1 {
+		t.Error("this build would refuse the data folders of the first release")
 	}
 }

@@ -93,7 +93,7 @@ func (ft *feedTrial) scrubAndErase() {
 		m.process.accept(input{call: func(core *node.Node) { core.Scrub() }})
 	}
 	for _, w := range slices.Backward(c.checker.fed.writes) {
-		if m := c.anyRunning(); len(w.value) == 0 && m.Running() && m.process.atlas.Format.InUse >= atlas.FeedsSince {
+		if m := c.anyRunning(); len(w.value) == 0 && m.Running() {
 			m.Command(atlas.Command{Erase: &atlas.Erasure{Key: w.key, Through: w.version}}, Timeout, func(node.CommandResult) {})
 			return
 		}

@@ -107,7 +107,7 @@ func (c *Cluster) queueing(from, to *Machine, m wire.Message) (wait time.Duratio
 }
 
 // Break ends the links between two groups of machines, until mend is called. Unlike Cut, it lets their
-// messages go round through a third machine, as package transport does from cluster version 2 on.
+// messages go round through a third machine, as package transport does.
 func (c *Cluster) Break(some, others []*Machine) (mend func()) {
 	c.tracef("break the links between %v and %v", some, others)
 	pair := &brokenPair{setOf(some), setOf(others), c.now}
@@ -134,7 +134,7 @@ func (c *Cluster) arrival(from *process, to *Machine, m wire.Message) (at time.D
 		return c.now + hop(from.machine, to), true
 	}
 	via := c.detour(from.machine, to)
-	if via == nil || from.atlas.Format.InUse < 2 {
+	if via == nil {
 		return 0, false
 	}
 	return max(c.now, broken.since+detourAfter) + hop(from.machine, via) + hop(via, to), true

@@ -121,15 +121,10 @@ func TestAFullOriginKeepsTheClientsOfASilentHolder(t *testing.T) {
 }
 
 func TestReadsOfADistantHotObjectPassItsFullHoldersWindow(t *testing.T) {
-	t.Run("at version 1, where those of its own region are refused", func(t *testing.T) {
-		story.RunAt(t, 1, func(s *story.Stage) { readFromAFullHolder(s, true) })
-	})
-	t.Run("in a rush, where those are shared too", func(t *testing.T) {
-		story.Run(t, func(s *story.Stage) { readFromAFullHolder(s, false) })
-	})
+	story.Run(t, readFromAFullHolder)
 }
 
-func readFromAFullHolder(s *story.Stage, refusesNear bool) {
+func readFromAFullHolder(s *story.Stage) {
 	key := s.Create("osaka-2")
 	read := func(at string, length time.Duration) (refused int) {
 		for n := range length / (2 * time.Millisecond) {
@@ -157,7 +152,7 @@ func readFromAFullHolder(s *story.Stage, refusesNear bool) {
 	s.MustPut("tokyo-1", key, "0") // the answer says that it is hot
 	s.MustPut("osaka-1", key, "0")
 	reportFull(s, "osaka-2")
-	if far, near := read("tokyo-1", 1500*time.Millisecond), read("osaka-1", 1500*time.Millisecond); far > 0 || near > 0 != refusesNear {
+	if far, near := read("tokyo-1", 1500*time.Millisecond), read("osaka-1", 1500*time.Millisecond); far > 0 || near > 0 {
 		s.T.Errorf("%d reads were refused in another region, and %d in the holder's", far, near)
 	}
 }

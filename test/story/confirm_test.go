@@ -80,15 +80,3 @@ func TestAConfirmationThatIsPassedOnSparesALaterRun(t *testing.T) {
 		t.Errorf("a later run is confirmed: %v %s", result.Status, result.Detail)
 	}
 }
-
-func TestNoConfirmationIsPassedOnBeforeAllProxiesCanReadIt(t *testing.T) {
-	t.Parallel()
-	s := story.SizedAt(t, wire.ConfirmationsSince-1, 3, 2)
-	powerCutWithoutTokyo(s)
-	if r := confirmAt(s, "osaka-1", "seoul-1"); !strings.Contains(r.Detail, "the folder of osaka-1") {
-		t.Errorf("%v %s", r.Status, r.Detail)
-	}
-	if outage := findOutages(s)[0]; len(outage.Commands) != len(running(s)) {
-		t.Errorf("not every proxy has its command: %+v", outage)
-	}
-}

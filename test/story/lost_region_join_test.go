@@ -1,12 +1,10 @@
 package story_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -16,8 +14,8 @@ func addJoinToken(name string) atlas.Command {
 }
 
 // afterTheLossOfALargeRegion has four proxies of eight left, in Tokyo and Seoul.
-func afterTheLossOfALargeRegion(t *testing.T, version format.Version) *story.Stage {
-	s := story.SizedAt(t, version, 3, 2)
+func afterTheLossOfALargeRegion(t *testing.T) *story.Stage {
+	s := story.Sized(t, 3, 2)
 	s.Add("osaka")
 	s.Add("osaka")
 	s.MustSettle()
@@ -29,36 +27,10 @@ func afterTheLossOfALargeRegion(t *testing.T, version format.Version) *story.Sta
 }
 
 // This is step 3 of docs/lost-region.md, which comes before any proxy is removed.
-func TestARegionThatHadHalfOfTheProxiesCanBeReplaced(t *testing.T) {
-	t.Parallel()
-	const at = "seoul-1"
-	s := afterTheLossOfALargeRegion(t, minoritiesGoOn)
-	if v := s.Command(at, addJoinToken("join")); v.Status != object.Succeeded {
-		t.Fatal(v.Detail)
-	}
-	for _, m := range running(s) {
-		if len(m.SavedAtlas().Tokens) == 0 {
-			t.Errorf("%s would refuse the token", m)
-		}
-	}
-	for i, c := range []atlas.Command{
-		{AddToken: &atlas.Token{Name: "admin", Hash: []byte("admin"), Scopes: atlas.ScopeAdmin}},
-		{RevokeToken: "join"},
-	} {
-		if v := s.Command(at, c); v.Status != object.TimedOut || !strings.Contains(v.Detail, "osaka-1") {
-			t.Errorf("command %d ended with %v, and should wait for most proxies: %s", i, v.Status, v.Detail)
-		}
-	}
-	newcomer := s.Add("frankfurt")
-	s.Add("frankfurt")
-	s.MustSettle()
-	s.Expect(at, s.Create(newcomer.Name), "0")
-}
-
 func TestTheLossOfARegionThatHadHalfOfTheProxiesLeavesMostVotes(t *testing.T) {
 	t.Parallel()
 	const at = "seoul-1"
-	s := afterTheLossOfALargeRegion(t, format.Newest)
+	s := afterTheLossOfALargeRegion(t)
 	for i, c := range []atlas.Command{addJoinToken("join"), {RevokeToken: "join"}, {Remove: "osaka-4"}} {
 		if v := s.Command(at, c); v.Status != object.Succeeded {
 			t.Errorf("command %d: %s", i, v.Detail)

@@ -15,9 +15,6 @@ import (
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
-// minoritiesGoOn is the last cluster version at which proxies that are not most of the roll can recover or remove anything.
-const minoritiesGoOn = atlas.MajorityRuleSince - 1
-
 func namesOfMachines(machines []*sim.Machine) (names []string) {
 	for _, m := range machines {
 		names = append(names, m.Name)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -342,42 +341,6 @@ func TestAnIDWhoseReceiptARecoveryLostDoesNotRunAgainAfterARestore(t *testing.T)
 			t.Errorf("the epoch has fallen from %d to %d", d.Atlas().Epoch(), s.Atlas().Epoch())
 		}
 	})
-}
-
-// docs/recovery.md: a cluster that loses a shelf in the middle of an upgrade finishes the upgrade first.
-func TestAShelfThatIsLostDuringAnUpgradeIsRecoveredAfterIt(t *testing.T) {
-	t.Parallel()
-	cluster, err := sim.Start(sim.Options{Regions: 6, Proxies: 3, Settings: atlas.DefaultSettings(), Build: format.Range{Oldest: 1, Newest: 1}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	s := &story.Stage{Cluster: cluster, T: t}
-	key, id, at := s.Create("osaka-1"), s.Shelf("osaka-1"), "frankfurt-1"
-	dead := slices.DeleteFunc(votersOf(s, id), func(m *sim.Machine) bool { return slices.Contains(s.Atlas().Voters, m.ID()) })[:3]
-	for _, m := range dead {
-		m.Kill()
-	}
-	s.Advance(15 * time.Second)
-	if v := s.Command(at, atlas.Command{Recover: id}); v.Status != object.Invalid || !strings.Contains(v.Detail, "raise-version") {
-		t.Fatalf("at cluster version 1 the answer is %d: %s", v.Status, v.Detail)
-	}
-	for _, m := range s.Machines() {
-		if m.Running() {
-			m.Install(format.ThisBuild())
-			m.Crash()
-			m.Restart()
-			s.Advance(8 * time.Second)
-		}
-	}
-	for _, m := range dead {
-		s.Command(at, atlas.Command{Remove: m.Name, Force: true})
-	}
-	s.Command(at, atlas.Command{RaiseFormat: 2})
-	s.Await("version 2", func() bool { return s.Atlas().Format.InUse == 2 })
-	recoverStranded(s, at)
-	s.Await("the recovery", func() bool { return !s.Atlas().Shelf(id).Recovering() })
-	s.Expect(at, key, "0")
-	s.MustPut(at, key, "1")
 }
 
 // The doomed shelf is only cut off, and one neighbour has not heard that it is lost. A call that has run on a live shelf

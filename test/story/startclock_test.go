@@ -25,9 +25,9 @@ func TestAProxyThatStartsWithAWrongClockKnowsTheTimeOnceItHasCaughtUp(t *testing
 }
 
 // While one of three regions is lost, a new proxy gets no replica.
-func TestAProxyWithoutReplicasLearnsTheTimeAtVersion2(t *testing.T) {
+func TestAProxyWithoutReplicasLearnsTheTime(t *testing.T) {
 	t.Parallel()
-	s := story.SizedAt(t, 2, 3, 3)
+	s := story.Sized(t, 3, 3)
 	for _, name := range []string{"seoul-1", "seoul-2", "seoul-3"} {
 		s.Machine(name).Crash()
 	}

@@ -1,7 +1,6 @@
 package story_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -92,23 +91,5 @@ func TestARequestWithoutADateIsServedWhileVotersAreMissing(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-// The first release serves then, and an upgrade must not take that away before the cluster version has risen.
-func TestAtTheFirstClusterVersionHalfOfTheProxiesNeedNoProof(t *testing.T) {
-	t.Parallel()
-	s := story.SizedAt(t, 1, 4, 2)
-	key, origin := s.Create("osaka-1"), s.Machine("osaka-1")
-	for _, m := range slices.Concat(s.In("tokyo"), s.In("frankfurt")) {
-		m.Kill()
-	}
-	s.Advance(15 * time.Second)
-	origin.Undated = true
-	var proved atlas.Version
-	origin.Prove(sim.Timeout, func(version atlas.Version) { proved = version })
-	s.Expect(origin.Name, key, "0")
-	if proved == 0 {
-		t.Error("no watch or listing could begin")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -123,7 +124,7 @@ func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) 
 			d.expectStopped()
 		}
 		t.Run(name, func(t *testing.T) { story.Run(t, play) })
-		t.Run(name+", at version 2", func(t *testing.T) { story.RunAt(t, 2, play) }) // which has no second witnesses
+		t.Run(name+", at version 3", func(t *testing.T) { story.RunAt(t, format.Oldest, play) })
 	}
 }
 

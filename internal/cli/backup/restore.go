@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
 const (
@@ -48,9 +47,6 @@ func (s *Source) Restore(ctx context.Context, c *client.Client, options RestoreO
 	spec := s.RestoreSpec
 	if options.NoEndpoints {
 		spec.Setup.Endpoints = nil
-	}
-	if spec.UsedIDs.Epoch != 0 { // a salvage of format 2 may name too low a version, and the first release would ignore its epoch
-		spec.ClusterVersion = max(spec.ClusterVersion, int(atlas.EpochsSince))
 	}
 	restore, err := s.begin(ctx, c, spec, options)
 	if err != nil {

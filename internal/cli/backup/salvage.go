@@ -158,7 +158,7 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 	setup := a.Setup()
 	setup.Tokens = nil
 	w := newWriter(ctx, dest, &Manifest{Shelves: len(remnants), RestoreSpec: client.RestoreSpec{
-		ClusterVersion: int(max(a.Format.Required, atlas.EpochsSince)), HighestVersion: uint64(whole.Highest), UsedIDs: describeDates(whole.Used),
+		ClusterVersion: int(a.Format.Lifted().Required), HighestVersion: uint64(whole.Highest), UsedIDs: describeDates(whole.Used),
 		Regions: slices.Compact(slices.Sorted(slices.Values(regions))), Setup: admin.DescribeSetup(setup, false),
 	}})
 	lost := func(key object.Key) {

@@ -72,12 +72,8 @@ func TestASalvageUsesAnUnpublishedPlanOnlyForWhatNoDiskHas(t *testing.T) {
 // Bug 1045.
 func TestASalvageIsOfAVersionThatHasEpochs(t *testing.T) {
 	source, _ := salvageOf(t, &atlas.Atlas{Format: format.At(1)})
-	if source.UsedIDs.Epoch == 0 || source.ClusterVersion != 2 {
+	if source.UsedIDs.Epoch == 0 || source.ClusterVersion != int(format.Oldest) {
 		t.Errorf("it is of version %d, with epoch %d", source.ClusterVersion, source.UsedIDs.Epoch)
-	}
-	a := &atlas.Atlas{Format: format.At(1)}
-	if err := a.Do(atlas.Command{BeginRestore: &atlas.Restore{ID: "r", Used: object.Dates{Epoch: 1 << 32}}}); err == nil || a.Restoring() {
-		t.Errorf("a cluster at version 1 takes an epoch: %v", err)
 	}
 }
 

@@ -101,21 +101,11 @@ func (a *Atlas) Apply(d *Delta) *Atlas {
 	return &next
 }
 
-// reportsAbridgedSince is the cluster version from which every proxy's Complete puts reports back.
-const reportsAbridgedSince = 3
-
 // Abridged returns a stamped atlas without the lists and the recoveries' reports that it shares with the one that it was edited from.
 func (a *Atlas) Abridged() *Atlas {
 	short := *a
-	short.Complete(&Atlas{})
-	if a.Version > FirstReplicated && a.Format.InUse >= reportsAbridgedSince {
-		short.Shelves = slices.Clone(a.Shelves)
-		for i := range short.Shelves {
-			if s := &short.Shelves[i]; s.Changed < a.Version {
-				s.Recovery = nil
-			}
-		}
-	}
+	short.Shelves = slices.Clone(a.Shelves)
+	short.Complete(&Atlas{Shelves: make([]Shelf, len(a.Shelves))})
 	return &short
 }
 

@@ -1,12 +1,8 @@
 package atlas
 
 import (
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
-
-// EpochsSince is the cluster version from which there are epochs.
-const EpochsSince format.Version = 2
 
 // An epoch has three parts. Each outranks the next, because it may set that one back.
 const (
@@ -17,7 +13,7 @@ const (
 
 // Epoch is the one for new operation IDs. It rises when a recovery is published, when the atlas is
 // recovered, whose lost versions may have published one, and when a backup is restored, whose
-// cluster may have gone on to any of that. It is 0 until then, and at cluster version 1.
+// cluster may have gone on to any of that. It is 0 until then.
 func (a *Atlas) Epoch() object.Epoch {
 	return a.epochAfter(func(s *Shelf) bool { return s.State == Lost && !s.Recovering() })
 }
@@ -28,9 +24,6 @@ func (a *Atlas) NextEpoch() object.Epoch {
 }
 
 func (a *Atlas) epochAfter(recovered func(*Shelf) bool) object.Epoch {
-	if a.Format.InUse < EpochsSince {
-		return 0
-	}
 	epoch := object.Epoch(a.Version.Generation()) << epochLossBits
 	for i := range a.Shelves {
 		if recovered(&a.Shelves[i]) {

@@ -2,8 +2,6 @@ package atlas
 
 import (
 	"testing"
-
-	"github.com/halden-market/fletch/internal/core/format"
 )
 
 // Each step sets back all that the earlier ones have raised.
@@ -22,10 +20,6 @@ func TestTheEpochRisesThoughLossesAreForgotten(t *testing.T) {
 	}
 	for i := range history {
 		a := &history[i]
-		if a.Format = format.At(1); a.Epoch() != 0 {
-			t.Errorf("step %d has epoch %d at cluster version 1", i, a.Epoch())
-		}
-		a.Format = format.At(2)
 		if i == 0 && a.Epoch() != 0 || i > 0 && a.Epoch() <= history[i-1].Epoch() {
 			t.Errorf("step %d has epoch %d", i, a.Epoch())
 		}

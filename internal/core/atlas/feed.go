@@ -6,16 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
 const (
-	// FeedsSince is the cluster version that has change feeds.
-	FeedsSince format.Version = 2
-	// FeedDatesSince is the one in which feeds have a Birth, and their keepers tell each other more.
-	// A build that has it also hands its records over before it leaves, at any version.
-	FeedDatesSince format.Version = 3
 	// MaxFeeds bounds the work of one write, which every replica records once for each feed that has its key.
 	MaxFeeds = 16
 )
@@ -33,7 +27,7 @@ type Feed struct {
 	MaxBytes int64
 	// LostBefore are the shelves that had been lost when it was created, and so leave no gap in it.
 	LostBefore []object.ShelfID
-	// Birth is nil if it is older than FeedDatesSince.
+	// Birth is nil if it is older than cluster version 3.
 	Birth *FeedBirth `since:"3"`
 }
 
@@ -56,7 +50,7 @@ type FeedReport struct {
 type FeedLength struct {
 	Feed    Version
 	Records uint64
-	// Sum is their digest, from FeedDatesSince on.
+	// Sum is their digest, unless they are older than cluster version 3.
 	Sum uint32 `since:"3"`
 }
 
@@ -111,10 +105,7 @@ func (a *Atlas) putFeed(f Feed, now object.Millis) error {
 	case a.Restoring():
 		return errors.New("a restore is under way, whose objects a feed would miss: wait until it has finished")
 	}
-	f.ID, f.LostBefore, f.Birth = a.Version, nil, nil
-	if a.Format.InUse >= FeedDatesSince {
-		f.Birth = &FeedBirth{Asked: now}
-	}
+	f.ID, f.LostBefore, f.Birth = a.Version, nil, &FeedBirth{Asked: now}
 	for i := range a.Shelves {
 		if s := &a.Shelves[i]; s.State == Lost && !s.Recovering() {
 			f.LostBefore = append(f.LostBefore, s.ID)

@@ -3,16 +3,12 @@ package atlas
 import (
 	"slices"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// HeirsSince is the cluster version from which the atlas keeps Shelf.Heirs.
-const HeirsSince format.Version = 3
-
 // Retire has a shelf that is open or retiring give its objects to another, in an atlas that came from Edit.
 func (a *Atlas) Retire(s *Shelf, heir object.ShelfID) {
-	if a.Format.InUse >= HeirsSince && s.knowsHeirs() && !slices.Contains(s.Heirs, heir) {
+	if s.knowsHeirs() && !slices.Contains(s.Heirs, heir) {
 		s.Heirs = append(slices.Clone(s.Heirs), heir)
 	}
 	s.State = Retiring

@@ -9,12 +9,6 @@ import (
 
 //msgp:tuple Resumption
 
-// ResumptionsSince is the cluster version from which an atlas has a Resumption.
-const ResumptionsSince format.Version = 2
-
-// UntimedSince is the cluster version from which an atlas has Untimed.
-const UntimedSince format.Version = 3
-
 // StepsSince is the cluster version from which an atlas has Steps.
 const StepsSince format.Version = 4
 

@@ -1,7 +1,5 @@
 package atlas
 
-import "github.com/halden-market/fletch/internal/core/format"
-
 // A proxy that was frozen with its clocks takes its old atlas for current, and lets a revoked token in. But it cannot
 // answer by itself: a shelf's quorum must first commit the operation, or confirm the read. So a revocation is confirmed only
 // once every shelf has logged it, and a shelf runs nothing that was let in by an earlier atlas than its last revocation.
@@ -14,10 +12,3 @@ import "github.com/halden-market/fletch/internal/core/format"
 func (a *Atlas) Revokes(c *Command) bool {
 	return c.RevokeToken != "" || c.RemoveIssuer != "" || c.SetKeys != nil || c.PutIssuer != nil && a.Issuer(c.PutIssuer.Name) != nil
 }
-
-// freezesGuardedSince is the cluster version with the messages that make frozen machines safe.
-const freezesGuardedSince format.Version = 2
-
-// GuardsFreezes reports whether the cluster's version lets answers tell when their permits end, most proxies
-// give permits, and shelves log revocations.
-func (a *Atlas) GuardsFreezes() bool { return a.Format.InUse >= freezesGuardedSince }

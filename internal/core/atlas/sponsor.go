@@ -4,14 +4,10 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
 //msgp:tuple Sponsorship
-
-// SponsorsSince is the cluster version from which a joiner gets a Sponsorship.
-const SponsorsSince format.Version = 2
 
 // Sponsorship is the word of the member through which a proxy joined. By it, proxies whose disks
 // are from before that join can tell the newcomer from an intruder. See pki.Sponsored.

@@ -3,12 +3,7 @@ package atlas
 import (
 	"errors"
 	"fmt"
-
-	"github.com/halden-market/fletch/internal/core/format"
 )
-
-// ReturnsSince is the cluster version from which a proxy can return on the disk of an earlier life.
-const ReturnsSince format.Version = 2
 
 // ErrSuccessorAnswers refuses a return for good.
 var ErrSuccessorAnswers = errors.New("the proxy that has replaced it is running")

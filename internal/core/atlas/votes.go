@@ -3,7 +3,6 @@ package atlas
 import (
 	"slices"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -16,13 +15,8 @@ import (
 // The loss of any one region must then leave most votes. So a region that has half of the proxies or more
 // gets one vote fewer than the others together, and its proxies share those.
 
-// MajorityRuleSince is the cluster version from which that holds.
-const MajorityRuleSince format.Version = 2
-
-// NeedsMost reports whether that holds for this atlas. Before FirstReplicated, the first proxy decides alone.
-func (a *Atlas) NeedsMost() bool {
-	return a.Format.InUse >= MajorityRuleSince && a.Version >= FirstReplicated
-}
+// NeedsMost reports whether that rule holds for this atlas. Before FirstReplicated, the first proxy decides alone.
+func (a *Atlas) NeedsMost() bool { return a.Version >= FirstReplicated }
 
 // votes sums the votes of those of some proxies of which something holds, and those of all. The removed never count for it.
 func (a *Atlas) votes(ids []object.ProxyID, holds func(*Proxy) bool) (have, all int) {

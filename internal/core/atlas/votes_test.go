@@ -3,13 +3,12 @@ package atlas
 import (
 	"testing"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
 // rollOf makes an atlas with so many proxies in each region.
 func rollOf(sizes ...int) *Atlas {
-	a := &Atlas{Version: FirstReplicated, Format: format.At(MajorityRuleSince)}
+	a := &Atlas{Version: FirstReplicated}
 	for region, size := range sizes {
 		for range size {
 			a.Proxies = append(a.Proxies, Proxy{ID: object.ProxyID(len(a.Proxies) + 1), Region: RegionID(region)})
@@ -50,5 +49,16 @@ func TestRemovingTheOtherSideMakesNoMajority(t *testing.T) {
 	}
 	if a.MostProxies(func(*Proxy) bool { return true }) {
 		t.Error("half of the roll has become most")
+	}
+}
+
+// Alone, it would vouch for its own old disk.
+func TestTheOnlyProxyThatIsUpSharesTheRollWithALeavingVoter(t *testing.T) {
+	a := rollOf(1, 1, 1)
+	a.Voters, a.Proxies[1].State, a.Proxies[2].State = []object.ProxyID{1, 2}, Leaving, Removed
+	for a.AdvanceRoll(func(object.ProxyID) Version { return a.Version }) {
+	}
+	if a.MostProxies(func(p *Proxy) bool { return p.ID == 1 }) || !a.MostProxies(func(p *Proxy) bool { return p.ID <= 2 }) {
+		t.Errorf("the roll is %+v", a.Roll)
 	}
 }

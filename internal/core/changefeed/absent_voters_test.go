@@ -34,7 +34,7 @@ func TestAStartFromTheOldestNeedsNoAbsentVoterForWhatHasExpired(t *testing.T) {
 	b := newBench(t)
 	b.fill(0, 20)
 	a := b.atlas
-	a.Format.InUse, a.Regions = atlas.FeedDatesSince, make([]atlas.Region, 1)
+	a.Regions = make([]atlas.Region, 1)
 	a.Proxies = []atlas.Proxy{{ID: 1, State: atlas.Up}, {ID: 2, State: atlas.Absent}}
 	left := &atlas.FeedRemains{Lengths: []atlas.FeedLength{{Feed: theStream.Feed, Records: 20}}, Voters: []object.ProxyID{2}}
 	a.Shelves = []atlas.Shelf{{ID: 1, State: atlas.Retired, Successor: 2, Remains: left}, {ID: 2, State: atlas.Open, Voters: []object.ProxyID{1}}}

@@ -62,7 +62,7 @@ func TestAPageFromLeadersHasWhatOnlyADistantFollowerKeeps(t *testing.T) {
 func TestAStartWhileNoKeeperAnswersBringsNoEarlierChanges(t *testing.T) {
 	for _, since := range []object.Millis{1e12 + 5, Now} {
 		page := pageOf(t, [3]uint64{8, 8, 8}, func(r Reader) *Read {
-			r.Atlas.Format.InUse, r.Past = atlas.FeedDatesSince, 1e12+5+datedBeforePast
+			r.Past = 1e12 + 5 + datedBeforePast
 			return r.Read(r.Seek(Filter{}, since).Page().Cursor)
 		})
 		var dates []object.Millis
@@ -75,7 +75,7 @@ func TestAStartWhileNoKeeperAnswersBringsNoEarlierChanges(t *testing.T) {
 
 func TestAStartWhileNoKeeperAnswersHidesNoChangeThatSlowClocksDate(t *testing.T) {
 	page := pageOf(t, [3]uint64{1, 1, 1}, func(r Reader) *Read {
-		r.Atlas.Format.InUse, r.Past = atlas.FeedDatesSince, 1e12+shelf.SlowClocks
+		r.Past = 1e12 + shelf.SlowClocks
 		return r.Read(r.Seek(Filter{}, Now).Page().Cursor)
 	})
 	if len(page.Records) == 0 {
@@ -85,7 +85,6 @@ func TestAStartWhileNoKeeperAnswersHidesNoChangeThatSlowClocksDate(t *testing.T)
 
 func TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges(t *testing.T) {
 	page := pageOfSpans(t, [3]Span{{2, 8}, {2, 8}, {2, 8}}, func(r Reader) *Read {
-		r.Atlas.Format.InUse = atlas.FeedDatesSince
 		return r.Read(r.Seek(Filter{}, 1e12+5).Page().Cursor)
 	})
 	if len(page.Gaps) > 0 {
@@ -98,7 +97,6 @@ func TestAStartWhileNoKeeperAnswersHasNoGapForEarlierChanges(t *testing.T) {
 
 func TestAStartWhileNoKeeperAnswersHasAGapForLaterChanges(t *testing.T) {
 	page := pageOfSpans(t, [3]Span{{6, 8}, {6, 8}, {6, 8}}, func(r Reader) *Read {
-		r.Atlas.Format.InUse = atlas.FeedDatesSince
 		return r.Read(r.Seek(Filter{}, 1e12-1).Page().Cursor)
 	})
 	if len(page.Gaps) != 1 {

@@ -115,7 +115,7 @@ func (st *stream) offer(a *atlas.Atlas) Offer {
 	}
 	st.offeredOwed = st.owed.without(fresh)
 	offer := Offer{Stream: st.id, Spans: all.without(fresh)}
-	if st.horizon.End > 0 && a.Format.InUse >= atlas.FeedDatesSince {
+	if st.horizon.End > 0 {
 		offer.Horizon = new(st.horizon)
 	}
 	return offer

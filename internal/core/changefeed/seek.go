@@ -57,7 +57,6 @@ func (r *Read) place(t *task) {
 	case len(skipped) > 0 && !doubtful:
 		t.At.Next = slices.Min(skipped)
 		r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Dropped})
-	case r.Atlas.Format.InUse < atlas.FeedDatesSince:
 	case since == Now:
 		t.Since = max(r.Past-datedBeforePast, 0)
 	default:

@@ -469,7 +469,6 @@ func TestARecordOfTheFutureGoesOnceItHasBeenKeptLongEnough(t *testing.T) {
 
 func TestARecordThatItsFeedHasDroppedIsOwedNoLonger(t *testing.T) {
 	debtor, veteran, newcomer := newBench(t), newBench(t), newBench(t)
-	veteran.atlas.Format.InUse = atlas.FeedDatesSince
 	debtor.stream(theStream).owed = spans{{0, 1}}
 	veteran.fill(0, 1)
 	pass := func(d time.Duration) (owed bool) {

@@ -77,7 +77,7 @@ func (s *Store) ended(a *atlas.Atlas, st *stream, now object.Millis) uint64 {
 // endedToTell is ended for other proxies, which need then wait for no copy of those records.
 func (s *Store) endedToTell(a *atlas.Atlas, id StreamID, now object.Millis) (end uint64) {
 	s.locked(func() {
-		if st := s.streams[id]; st != nil && a.Format.InUse >= atlas.FeedDatesSince {
+		if st := s.streams[id]; st != nil {
 			end = s.ended(a, st, now)
 		}
 	})

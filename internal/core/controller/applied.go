@@ -79,12 +79,9 @@ func forgottenDates(a *atlas.Atlas) object.Dates {
 
 func forget(a *atlas.Atlas, i int) {
 	a.Forgotten = max(a.Forgotten, a.Applied[i].Version)
-	if date := a.Applied[i].Date; a.Format.InUse >= 3 {
-		dates := forgottenDates(a).With(object.Span{First: date, Last: date}, a.Past)
-		a.ForgottenDate, a.ForgottenLater = dates.Through, dates.Later
-	} else {
-		a.ForgottenDate = max(a.ForgottenDate, date)
-	}
+	date := a.Applied[i].Date
+	dates := forgottenDates(a).With(object.Span{First: date, Last: date}, a.Past)
+	a.ForgottenDate, a.ForgottenLater = dates.Through, dates.Later
 	a.Applied = slices.Delete(a.Applied, i, i+1)
 }
 

@@ -58,8 +58,7 @@ type feedHandover struct {
 // handsOverFeeds reports whether a leaving proxy must stay for its feeds' records. One that is long silent cannot pass them on.
 func handsOverFeeds(p *plan, proxy *atlas.Proxy) bool {
 	news := p.news.proxy(proxy.ID)
-	able := news.atlas == 0 || news.newest >= atlas.FeedDatesSince
-	return len(p.next.Feeds) > 0 && able && !news.feeds.done && p.now-news.heard <= p.next.Settings.RetireAfter
+	return len(p.next.Feeds) > 0 && !news.feeds.done && p.now-news.heard <= p.next.Settings.RetireAfter
 }
 
 // probeLeavers asks those that no group needs whether they have passed on their records.

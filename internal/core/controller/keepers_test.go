@@ -130,7 +130,7 @@ func TestKeepersWaitForEveryNamedSuccessor(t *testing.T) {
 
 // A proxy that has been removed erases its keys.
 func TestTheLastCopyOfAKeyDoesNotLeave(t *testing.T) {
-	for name, reports := range map[string]bool{"however long it waits": true, "though it falls silent": false} {
+	for name, silent := range map[string]object.ProxyID{"however long it waits": 0, "though it falls silent": 2} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture().withAuthority()
 			f.machine.Atlas.Voters = nil
@@ -140,9 +140,7 @@ func TestTheLastCopyOfAKeyDoesNotLeave(t *testing.T) {
 			f.machine.Atlas.Proxy(2).State = atlas.Leaving
 			wait := func() *atlas.Atlas {
 				f.env.Now += f.machine.Atlas.Settings.RetireAfter + time.Second
-				if reports {
-					f.allReport()
-				}
+				f.allReportBut(silent)
 				f.agree(planKeepers)
 				return f.agree(func(p *plan) { updateProxy(p, p.next.Proxy(2)) })
 			}

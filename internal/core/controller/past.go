@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
@@ -46,7 +45,7 @@ const stillUntimed object.Millis = math.MaxInt64 / 2
 func noteUntimed(p *plan, restarted bool) {
 	spans, was := p.next.Untimed, p.next.Past
 	switch last := len(spans) - 1; {
-	case p.next.Format.InUse < atlas.UntimedSince || len(p.next.Shelves) == 0:
+	case len(p.next.Shelves) == 0:
 	case last >= 0 && spans[last].Last == stillUntimed:
 		if p.wall >= was {
 			p.next.Untimed, p.amended = slices.Clone(spans), true

@@ -6,7 +6,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // minDrainTime is how long a leaving proxy stays at least, to finish its clients' requests.
@@ -44,7 +43,7 @@ func updateProxy(p *plan, proxy *atlas.Proxy) {
 // noteSilence keeps Proxy.SilentIn. A new controller calls nobody silent at first, so only a report ends a silence.
 func noteSilence(p *plan, proxy *atlas.Proxy) {
 	switch silent := !p.news.answers(proxy); {
-	case proxy.State == atlas.Removed || p.next.Format.InUse < wire.MarksSince:
+	case proxy.State == atlas.Removed:
 	case silent && proxy.SilentIn == 0:
 		proxy.SilentIn = p.next.Version
 		p.amended = true

@@ -52,6 +52,13 @@ func someOf(names []string) string {
 	return strings.Join(names, ", ")
 }
 
+// liftFormat records what the proxies already do, if the cluster's data is of a version that this build has no code for.
+func liftFormat(p *plan) {
+	if lifted := p.next.Format.Lifted(); lifted != p.next.Format {
+		p.next.Format, p.amended = lifted, true
+	}
+}
+
 // advanceFormat takes the second step, when it is due.
 func advanceFormat(p *plan) {
 	lacks := func(proxy atlas.Proxy) bool {

@@ -4,13 +4,11 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/env"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 const (
-	blanksSince format.Version = 3
 	// maxBlanks bounds those that wait. A later sweep finds the others again.
 	maxBlanks = 100_000
 )
@@ -47,7 +45,7 @@ func (b *blanker) noteArchive(wall object.Millis) {
 }
 
 func (b *blanker) note(blank shelf.Blank) {
-	if b.env.View.Format.InUse < blanksSince || b.noted[blank] || len(b.waiting) >= maxBlanks {
+	if b.noted[blank] || len(b.waiting) >= maxBlanks {
 		return
 	}
 	b.noted[blank] = true

@@ -67,7 +67,7 @@ func (b *bulk) stepsFor(to object.ShelfID) *flow.Steps {
 // BulkRoom is how many more bytes of bulk a shelf, which may be this one, can be given in this tick.
 func (b *bulk) BulkRoom(to object.ShelfID) int {
 	room := b.stepsFor(b.pipeline.ID()).RoomEach(replica.TickEvery, b.env.Now)
-	if b.asksForFlush(to) {
+	if to != b.pipeline.ID() {
 		room = min(room, b.stepsFor(to).RoomEach(replica.TickEvery, b.env.Now))
 	}
 	return room
@@ -95,7 +95,7 @@ func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
 	self, step := b.pipeline.ID(), b.last
 	b.stepsFor(self).Sent(step, bytes, b.env.Now)
 	b.afterFlush(func(way time.Duration) { b.confirm(b.stepsFor(self), step, way) })
-	if b.asksForFlush(to) {
+	if to != b.pipeline.ID() {
 		b.stepsFor(to).Sent(step, bytes, b.env.Now)
 		ask := &wire.Flush{From: self, To: to, Term: b.pipeline.Term, Step: step, Way: b.roundTrip(b.router.Holder(to))}
 		b.pipeline.OnCommit(Urgent, func() { b.router.SendToShelf(ask) }) // so that it follows the parcel
@@ -104,10 +104,6 @@ func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
 
 // OnFlushed calls then once all changes so far have committed, and have left the links to the followers.
 func (b *bulk) OnFlushed(then func()) { b.afterFlush(func(time.Duration) { then() }) }
-
-func (b *bulk) asksForFlush(to object.ShelfID) bool {
-	return to != b.pipeline.ID() && b.env.View.Format.InUse >= wire.FlushSince
-}
 
 func (b *bulk) onFlush(m *wire.Flush) {
 	b.afterFlush(func(way time.Duration) {

@@ -111,7 +111,6 @@ func TestARetiringShelfGivesNoMoreObjectsThanItHasRoomForForwards(t *testing.T) 
 
 func TestARetiringShelfWaitsForItsSuccessorsFollowers(t *testing.T) {
 	r := lead(crowded(t, 5000, 0), 1)
-	r.env.View.Format.InUse = wire.FlushSince
 	self := r.env.View.Shelf(here)
 	self.State, self.Successor = atlas.Retiring, halfway
 	step := func() (given int) {
@@ -144,7 +143,6 @@ func TestAFlushOfAnIdleShelfTakesACommitLikeAnyOther(t *testing.T) {
 
 func TestAGiveIsFlushedByBothShelvesAtOnceAndWaitsForBoth(t *testing.T) {
 	r := lead(crowded(t, 1, 0), 1)
-	r.env.View.Format.InUse = wire.FlushSince
 	r.raft.unflushed = true
 	r.BulkSent(halfway, r.BulkRoom(halfway))
 	r.commitAll()

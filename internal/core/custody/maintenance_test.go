@@ -101,6 +101,9 @@ func TestFullBucketsMoveAFewParcelsAtATime(t *testing.T) {
 			largest, all = max(largest, size), all+size
 			r.Receive(&wire.Taken{Giver: here, Taker: far, Number: m.Parcel.Number})
 		}
+		for _, m := range sent[*wire.Flush](r) {
+			r.Receive(&wire.Flushed{From: m.To, To: here, Term: m.Term, Step: m.Step})
+		}
 		if largest > 2*parcelBytes || all > flightBytes+2*parcelBytes || rounds > 10 {
 			t.Fatalf("in round %d it sends %d bytes, and %d in one parcel", rounds, all, largest)
 		}

@@ -3,7 +3,6 @@ package exec
 import (
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -20,9 +19,6 @@ const (
 	// turnKept is how long a move that was turned away keeps its turn. It is tried again on every tick.
 	turnKept = 120 * time.Millisecond
 )
-
-// RoomSince is the cluster version from which a taker, too, limits the large objects that move for its operations.
-const RoomSince format.Version = 3
 
 // largeMoves spaces out the large objects that leave a shelf for operations, or those that it asks for.
 // A request of a few hundred bytes can move megabytes, which then fill the outbox, and the logs of two shelves.
@@ -74,7 +70,7 @@ func (s *Shelf) AdmitMove(key object.Key, to object.ShelfID, age wire.Age) bool 
 // the object's size, and asks again when its own rate allows. Moves that are few thus take no further round trip.
 func (s *Shelf) AdmitUnannounced(key object.Key, to object.ShelfID) bool {
 	size := s.limitedSize(key, to)
-	if size == 0 || s.Env.View.Format.InUse < RoomSince {
+	if size == 0 {
 		return true
 	}
 	busyUntil := max(s.unannounced[to], s.Env.Now) + s.moveTime(size)*time.Duration(len(s.Env.View.Ranked()))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -131,8 +130,6 @@ func missed(op *object.Operation, found []object.Key) bool {
 
 func (x *runner) barred(r *wire.OpRequest, key object.Key) (why string) {
 	switch known, _ := x.Env.View.RegionReady(key); {
-	case x.Env.View.Format.InUse < procedure.NeedSince && r.Judged == 0:
-		return fmt.Sprintf("ctx.need takes cluster version %d", procedure.NeedSince)
 	case !known:
 		return fmt.Sprintf("need: the cluster has no region %q", key.Region())
 	case !object.Covered(r.Prefixes, string(key)):
@@ -151,7 +148,7 @@ func (x *runner) startsOver(r *wire.OpRequest, found []object.Key) bool {
 	}
 	doubtful := func(key object.Key) bool { return x.Lacks(key) && x.Router.MayBeStranded(key) }
 	first := r.Op.Found == 0
-	if !first && (x.Env.View.Format.InUse < wire.NeedsAgainSince || missed(r.Op, found)) {
+	if !first && missed(r.Op, found) {
 		return false
 	}
 	cheap := first && x.Env.Near(r.ReplyTo.Proxy) && !slices.ContainsFunc(r.Op.Keys, anchors)

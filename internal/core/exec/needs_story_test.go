@@ -2,7 +2,6 @@ package exec_test
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -320,17 +319,6 @@ func TestACallThatItsFoundKeysWindowTurnsAwayNeverRuns(t *testing.T) {
 		s.Expect("osaka-1", full, "0")
 		s.Succeeded(s.Do("osaka-3", op))
 		s.Expect("osaka-1", near, "1")
-	})
-}
-
-func TestBeforeItsClusterVersionNoCallFindsKeys(t *testing.T) {
-	story.RunAt(t, 1, func(s *story.Stage) {
-		a, b := s.Create("osaka-2"), s.Create("osaka-2")
-		s.Deploy("osaka-1", "p", fmt.Sprintf("def f(objects, args, ctx):\n    getattr(ctx, 'need')(write = [%q])[0].value = 1\n", b))
-		if outcome := s.Do("osaka-3", callOn(s, "f", a)).Outcome; !outcome.Error || !strings.Contains(outcome.Detail, "cluster version 2") {
-			t.Errorf("%+v", outcome)
-		}
-		s.Expect("osaka-1", b, "0")
 	})
 }
 

@@ -32,7 +32,7 @@ func (s *Shelf) tellOfHeat(answer *wire.Answer, keys []object.Key) {
 func (s *Shelf) rush() *wire.Rush {
 	demand, rejections := s.Stats.HotDemand(s.Env.Now)
 	calm := int(demand) < s.Env.Scale.Of(rushFrom) && int(rejections) < s.Env.Scale.Of(2*rejectingFrom) && !s.Env.Backlogged
-	if calm || s.tours || s.Env.View.Format.InUse < wire.RushesSince {
+	if calm || s.tours {
 		return nil
 	}
 	if s.lastRushAt != s.Env.Now {

@@ -119,8 +119,7 @@ func (s *wants) ask(key object.Key, q *Queue, again bool) {
 		route.Place = object.Place{}
 		route.Durable = true
 	}
-	hasRoom := q.intake.admitted && s.Env.View.Format.InUse >= RoomSince
-	want := s.policy.Ask(wire.Want{Route: route, Taker: s.ID, Age: q.askedFor, HasRoom: hasRoom}, q)
+	want := s.policy.Ask(wire.Want{Route: route, Taker: s.ID, Age: q.askedFor, HasRoom: q.intake.admitted}, q)
 	if want != nil && !s.Leader.OnKeyCommit(key, func() { s.Node.Route(want) }) {
 		s.Node.Route(want)
 	}

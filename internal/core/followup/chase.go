@@ -23,9 +23,6 @@ const (
 
 // chosenAway lists, by ID, the follow-ups of a choice that are leaving, or have lately left. Their states may have changed since.
 func (s *Schedule) chosenAway(choice wire.FollowUpChoice) []wire.Carried {
-	if s.env.View.Format.InUse < wire.ChasesSince {
-		return nil
-	}
 	away := slices.Collect(s.leaving)
 	for _, d := range slices.Concat(s.departed.calls, s.departedOthers.calls) {
 		away = append(away, d.Carried)
@@ -41,9 +38,6 @@ func (s *Schedule) chosenAway(choice wire.FollowUpChoice) []wire.Carried {
 
 // recall is DropResponse.Recall.
 func (s *Schedule) recall() time.Duration {
-	if s.env.View.Format.InUse < wire.ChasesSince {
-		return 0
-	}
 	return max(min(s.departed.recall(s.env.Now), s.departedOthers.recall(s.env.Now)), 1)
 }
 

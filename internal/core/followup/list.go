@@ -20,9 +20,6 @@ func (s *Schedule) Waiting() wire.FollowUpCounts {
 
 // Backlog is for the shelf's report.
 func (s *Schedule) Backlog() atlas.Backlog {
-	if s.env.View.Format.InUse < 2 {
-		return atlas.Backlog{}
-	}
 	counts := s.Waiting()
 	return atlas.Backlog{Late: counts.Late, Failed: counts.Failed, Full: s.keeper.full()}
 }

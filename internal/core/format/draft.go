@@ -20,7 +20,7 @@ func Draft() string {
 }
 
 // These are the names under which versions 2 and 3 were released. Each of those programs takes its version for
-// a draft, so it refuses any later peer, newcomer or data folder that does not give its name.
+// a draft, so it marks its folders with that name, and refuses any later peer, newcomer or folder that does not give it.
 const (
 	SecondRelease = "c6d4cf0a3fdd8817"
 	ThirdRelease  = "914963569d68a05f"
@@ -28,11 +28,10 @@ const (
 
 // Names lists the names of formats that this build gives to its peers, the newest first.
 func Names() []string {
-	released := []string{ThirdRelease, SecondRelease}
 	if Draft() == "" {
-		return released
+		return []string{ThirdRelease}
 	}
-	return append([]string{Draft()}, released...)
+	return []string{Draft(), ThirdRelease}
 }
 
 // ErrDraft says that two builds give one version different formats.

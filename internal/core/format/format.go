@@ -25,8 +25,8 @@ import (
 type Version uint16
 
 const (
-	// Oldest is the lowest version that this build can keep to. It refuses the data folder of a cluster at an earlier one.
-	Oldest Version = 1
+	// Oldest is the lowest version that this build can keep to. It reads the data of earlier ones: see Cluster.Lifted.
+	Oldest Version = 3
 	// Newest is the highest that it can read. A new cluster starts there.
 	Newest Version = 4
 	// Released is the highest that has been in a release. Formats up to it never change again.
@@ -56,6 +56,26 @@ type Cluster struct {
 
 // At is a cluster that rests at a version.
 func At(v Version) Cluster { return Cluster{InUse: v, Required: v} }
+
+// Lifted is the version at which this build runs on a cluster's data. It has no code for versions below Oldest, so on
+// their data it acts at once as if the version had risen. Three things make up for the two steps that this skips:
+//
+//   - The data folder gets the lifted version before any other write, so a build that could not read it refuses it.
+//   - No link is made with a proxy that still keeps to the earlier version: see CheckMixed.
+//   - The atlas's leader records the lifted version in the first atlas that it proposes.
+func (c Cluster) Lifted() Cluster {
+	return Cluster{InUse: max(c.InUse, Oldest), Required: max(c.Required, Oldest)}
+}
+
+// CheckMixed says why this build, on the data of a cluster, must not work with a peer, or returns nil.
+// The peer reads up to newest, and its atlas requires some version.
+func (c Cluster) CheckMixed(required, newest Version) error {
+	if c.InUse >= Oldest || required >= Oldest || newest > Oldest {
+		return nil
+	}
+	return fmt.Errorf("%w: it runs at %v, and a proxy of an earlier release still runs at %d. Either stop all proxies before you start this release on them, "+
+		"or run release 86c36ac3 on all of them, this one too, and then `fletch raise-version %d`", ErrTooNew, ThisBuild(), required, Oldest)
+}
 
 // The ways in which a build can be wrong for a cluster.
 var (

@@ -57,7 +57,7 @@ func (r *Router) passOnSearches(relay *searchRelay, to []object.ProxyID, hopsLef
 func (r *Router) seekThroughHub() {
 	s := &r.seeker
 	keys := s.fresh.keys[s.fresh.relayed:]
-	if len(keys) == 0 || s.dueAt-r.env.Now <= 2*relayGap || r.env.View.Format.InUse < wire.SearchesSince {
+	if len(keys) == 0 || s.dueAt-r.env.Now <= 2*relayGap {
 		return
 	}
 	s.fresh.relayed += len(keys)

@@ -93,7 +93,7 @@ func (c *clockSync) set(early, late replica.Epoch) {
 
 // forPeers is the time for a pong, or 0. One that a peer has told is not passed on, so none goes round in a circle.
 func (c *clockSync) forPeers() object.Millis {
-	if c.knownAt == 0 || c.env.View.Format.InUse < wire.WallSince {
+	if c.knownAt == 0 {
 		return 0
 	}
 	return c.wall()

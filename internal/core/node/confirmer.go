@@ -52,10 +52,6 @@ func (c *confirmer) find(names []string) (ids []object.ProxyID, err error) {
 		if p == nil {
 			return nil, fmt.Errorf("no proxy is named %.80q", name)
 		}
-		if view.Format.InUse < wire.ConfirmationsSince {
-			return nil, fmt.Errorf("that is the folder of %s, and below cluster version %d a proxy can confirm only its own disk",
-				view.Proxy(c.env.Self).Name, wire.ConfirmationsSince)
-		}
 		ids = append(ids, p.ID)
 	}
 	return ids, nil

@@ -60,7 +60,7 @@ func (g *gate) admit(given object.Attempt, writes bool, timeout time.Duration) c
 	}
 	if r.Sent != 0 {
 		r.Sent = max(r.Sent, g.clocks.latest()) // either clock may be the one that has run
-	} else if g.env.View.GuardsFreezes() {
+	} else {
 		g.prover.want(r.arrived)
 	}
 	return r
@@ -97,7 +97,7 @@ func (g *gate) hold(r clientAttempt, a *wire.Answer, done func(*wire.Answer)) {
 // timeFor is the time that a client may learn from an answer, or 0. This proxy's own may lag after a freeze,
 // and the client's later dates would then be too early. A shelf's is that of most of its voters.
 func (g *gate) timeFor(a *wire.Answer) object.Millis {
-	if a.Wall == 0 && g.env.View.GuardsFreezes() {
+	if a.Wall == 0 {
 		return 0
 	}
 	return max(a.Wall, g.clocks.wall())
@@ -107,7 +107,7 @@ func (g *gate) timeFor(a *wire.Answer) object.Millis {
 // further off than a permit lasts was dated by clocks that are ahead, and so says nothing.
 func (g *gate) covers(sent, permitted object.Millis) bool {
 	plausible := permitted <= max(sent, g.clocks.latest())+object.Millis(custody.PermitTime.Milliseconds())+object.DatingSlack
-	return sent != 0 && sent+object.DatingSlack < permitted && plausible || !g.env.View.GuardsFreezes()
+	return sent != 0 && sent+object.DatingSlack < permitted && plausible
 }
 
 // failure stands in for an answer that is withheld. A write that the shelf has not refused may have run.
@@ -151,10 +151,6 @@ func (g *gate) Believes(shelf object.ShelfID, permitted object.Millis) bool {
 
 // survived tells whether a shelf is proved not to have been recovered by some time.
 func (g *gate) survived(shelf object.ShelfID, at time.Duration, done func(proved bool)) {
-	if !g.env.View.GuardsFreezes() {
-		done(true)
-		return
-	}
 	g.prover.await(at, g.env.Now+proofPatience, func(proved bool) { done(proved && !g.env.View.IsLost(shelf)) })
 }
 
@@ -166,11 +162,9 @@ func (g *gate) passesOn(m *wire.Publish) bool {
 
 // seal completes a Publish for passesOn.
 func (g *gate) seal(m *wire.Publish) {
-	if g.env.View.GuardsFreezes() {
-		m.Atlas = g.env.View.Version
-		m.Wall = g.clocks.latest()
-		m.Revoked = g.revocations.known()
-	}
+	m.Atlas = g.env.View.Version
+	m.Wall = g.clocks.latest()
+	m.Revoked = g.revocations.known()
 }
 
 // adopt takes the next atlas, before it is in the environment.

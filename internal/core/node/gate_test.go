@@ -9,7 +9,6 @@ import (
 
 func TestAPermitThatWasDatedByFastClocksCoversNothing(t *testing.T) {
 	f := newFixture()
-	f.View.Format.InUse = 2
 	g := newGate(f.Env, hearing(f, noon), nil, nil)
 	if !g.covers(noon, noon+10_000) || g.covers(noon, noon+hour) {
 		t.Error("only a permit that ends within its length should cover a request")
@@ -18,7 +17,6 @@ func TestAPermitThatWasDatedByFastClocksCoversNothing(t *testing.T) {
 
 func TestTheGateHoldsAnAnswerWhoseShelfKnowsALaterRevocation(t *testing.T) {
 	f := newFixture()
-	f.View.Format.InUse = 2
 	g := newGate(f.Env, hearing(f, noon), nil, nil)
 	opens := func(judged uint64) bool {
 		return g.opensFor(clientAttempt{Attempt: object.Attempt{Sent: noon, Judged: judged}}, &wire.Answer{Shelf: 1, Permitted: noon + 10_000, Revoked: 7})

@@ -12,7 +12,7 @@ import (
 )
 
 func newHeartbeat(f *fixture) *heartbeat {
-	return &heartbeat{env: f.Env, host: new(replica.Host), record: new(fitness.Record), router: locate.NewRouter(f.Env), rand: fixedRand(), witness: newWitness(f.Env, nil, nil)}
+	return &heartbeat{env: f.Env, host: new(replica.Host), record: new(fitness.Record), router: locate.NewRouter(f.Env), rand: fixedRand(), witness: newWitness(f.Env, &replicaSet{}, nil), stolen: new(fitness.Host).Stolen}
 }
 
 func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {

@@ -175,10 +175,6 @@ const Unproved = "too few proxies answer to show that this one has missed no rec
 // It tells 0 if none could be proved in time. A request that is neither an operation nor a command should begin
 // with this, and have its token judged afterwards.
 func (n *Node) Prove(timeout time.Duration, done func(atlas.Version)) {
-	if !n.env.View.GuardsFreezes() { // a minority may then serve, and could prove nothing
-		done(n.env.View.Version)
-		return
-	}
 	n.prover.await(n.env.Now, n.env.Now+timeout, func(proved bool) {
 		if proved {
 			done(n.env.View.Version)

@@ -32,8 +32,7 @@ type awaitedPoll struct {
 
 // delegated reports whether this proxy leaves its polls to a hub.
 func (s *sharedPolls) delegated() bool {
-	view := s.env.View
-	return s.hub != 0 && s.hub != s.env.Self && view.Format.InUse >= wire.PollsSince && len(view.Proxies) >= s.env.Scale.Of(sharePollsFrom)
+	return s.hub != 0 && s.hub != s.env.Self && len(s.env.View.Proxies) >= s.env.Scale.Of(sharePollsFrom)
 }
 
 func (s *sharedPolls) request() {

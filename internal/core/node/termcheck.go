@@ -29,9 +29,7 @@ type checkedTerm struct {
 }
 
 func (c *termCheck) spoke(id object.ShelfID) {
-	if c.env.View.Format.InUse >= wire.TermChecksSince {
-		c.shelves[id] = &checkedTerm{spokeAt: c.env.Now, askedAt: map[object.ProxyID]time.Duration{}}
-	}
+	c.shelves[id] = &checkedTerm{spokeAt: c.env.Now, askedAt: map[object.ProxyID]time.Duration{}}
 }
 
 func (c *termCheck) doubts(mark object.Mark) bool {

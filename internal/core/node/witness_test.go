@@ -12,7 +12,7 @@ import (
 
 func TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked(t *testing.T) {
 	f := newFixture()
-	f.View.Format, f.View.Shelves = format.At(wire.MarksSince), nil
+	f.View.Format, f.View.Shelves = format.At(format.Oldest), nil
 	w := newWitness(f.Env, &replicaSet{env: f.Env, host: &replica.Host{}}, nil)
 	answer := &wire.Answer{Shelf: 1, Mark: object.Mark{Shelf: 1, Term: 2, Index: 3}}
 	passed := 0
@@ -36,7 +36,7 @@ func TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked(t *testing.T) 
 func crowdedSecondWitness() *secondWitness {
 	f := newFixture()
 	a := f.View.Edit()
-	a.Format, a.Shelves = format.At(wire.SecondWitnessSince), []atlas.Shelf{{ID: 1}}
+	a.Format, a.Shelves = format.At(format.Oldest), []atlas.Shelf{{ID: 1}}
 	a.Shelves[0].Voters = []object.ProxyID{1}
 	for range 2 * maxWitnessesAsked {
 		a.Proxies = append(a.Proxies, atlas.Proxy{ID: object.ProxyID(len(a.Proxies) + 1)})

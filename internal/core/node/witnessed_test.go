@@ -55,7 +55,7 @@ func TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne(t *testing
 	parcel := func(express bool) *wire.Parcel {
 		return &wire.Parcel{Parcel: &shelf.Parcel{Giver: 1, Taker: 2, Express: express, Objects: []*object.Object{{Key: "a"}}}}
 	}
-	for _, version := range []format.Version{wire.SecondWitnessSince, wire.LoggedMarksSince} {
+	for _, version := range []format.Version{format.Oldest, wire.LoggedMarksSince} {
 		unlogged := version < wire.LoggedMarksSince
 		for name, c := range map[string]struct {
 			messages []wire.Message

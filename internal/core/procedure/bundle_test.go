@@ -119,21 +119,3 @@ func TestALoadedFunctionMayDeclareRulesForTheModulesOwnFile(t *testing.T) {
 		t.Errorf("the rules are %+v", rules)
 	}
 }
-
-func TestWhatTheFirstReleaseLacksNeedsVersionTwo(t *testing.T) {
-	for source, want := range map[string]string{
-		define("return sum(args)"):                   "m.star:2:12: sum needs cluster version 2, and this cluster is at 1",
-		define("return round(args)"):                 "round needs",
-		define("while args: [zfill for _ in args]"):  "zfill needs",
-		define("return hmac_sha256('a', 'b')"):       "hmac_sha256 needs",
-		"parse = json.decode":                        "json needs",
-		"-- m.star --\n" + define("pass"):            "several files needs",
-		define("sum = 1\nreturn dict(json = sum)"):   "<nil>",
-		"def round(x): pass\n" + define("round(.5)"): "<nil>",
-	} {
-		module := mustCompile(t, source)
-		if got := fmt.Sprint(module.CheckVersion(1)); !strings.Contains(got, want) || module.CheckVersion(2) != nil {
-			t.Errorf("%s: got %s, want %s", source, got, want)
-		}
-	}
-}

@@ -7,12 +7,7 @@ import (
 	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
-
-	"github.com/halden-market/fletch/internal/core/format"
 )
-
-// extendedSince is the cluster version that has bundles, and the built-in functions of tools.go.
-const extendedSince format.Version = 2
 
 // program is one compiled file.
 type program struct {
@@ -26,8 +21,6 @@ type compiler struct {
 	functions   int                        // in all files so far
 	exports     map[string]map[string]bool // by file
 	programs    []program
-	// novelty is the first thing that the first release lacks, with its place.
-	novelty string
 }
 
 func compile(name, source string) (*compiler, error) {
@@ -39,9 +32,6 @@ func compile(name, source string) (*compiler, error) {
 		return nil, err
 	}
 	c := &compiler{predeclared: new(rulebook).declare(new(meter).environment()), exports: map[string]map[string]bool{}}
-	if IsBundle(source) {
-		c.novelty = name + ": a module of several files"
-	}
 	for i, tree := range trees {
 		if err := c.add(tree.File); err != nil {
 			return nil, err
@@ -56,9 +46,6 @@ func compile(name, source string) (*compiler, error) {
 func (c *compiler) add(tree *syntax.File) (err error) {
 	if err := c.checkLoads(tree); err != nil {
 		return err
-	}
-	if c.novelty == "" {
-		c.novelty = useOfNeed(tree)
 	}
 	if c.functions, err = instrument(tree, c.functions); err != nil {
 		return err
@@ -96,22 +83,10 @@ func (c *compiler) checkDefined(tree *syntax.File) (err error) {
 		if !isName || err != nil {
 			return err == nil
 		}
-		switch binding, _ := id.Binding.(*resolve.Binding); {
-		case binding == nil || binding.Scope != resolve.Predeclared:
-		case !c.predeclared.Has(id.Name):
+		if binding, _ := id.Binding.(*resolve.Binding); binding != nil && binding.Scope == resolve.Predeclared && !c.predeclared.Has(id.Name) {
 			err = syntax.Error{Pos: id.NamePos, Msg: "undefined: " + id.Name}
-		case c.novelty == "" && (isTool(id.Name) || id.Name == "signature"):
-			c.novelty = fmt.Sprintf("%s: %s", id.NamePos, id.Name)
 		}
 		return err == nil
 	})
 	return err
-}
-
-// CheckVersion reports why a cluster at some version may not be given the module: one of its proxies could be unable to compile it.
-func (m *Module) CheckVersion(inUse format.Version) error {
-	if m.novelty == "" || inUse >= extendedSince {
-		return nil
-	}
-	return fmt.Errorf("%s needs cluster version %d, and this cluster is at %d: finish its upgrade first", m.novelty, extendedSince, inUse)
 }

@@ -7,13 +7,9 @@ import (
 	"strings"
 
 	"go.starlark.net/starlark"
-	"go.starlark.net/syntax"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
-
-// NeedSince is the cluster version that has ctx.need.
-const NeedSince = extendedSince
 
 // stepsPerNeed pays for checking a key against the rules, and looking it up.
 const stepsPerNeed = 50
@@ -150,15 +146,4 @@ func (c *context) valueOf(key object.Key) (value object.Value, here bool) {
 		}
 	}
 	return object.Value{}, false
-}
-
-// useOfNeed finds where a file first names ctx.need, or returns "". Nothing else has such a method.
-func useOfNeed(tree *syntax.File) (place string) {
-	syntax.Walk(tree, func(node syntax.Node) bool {
-		if dot, is := node.(*syntax.DotExpr); is && dot.Name.Name == "need" && place == "" {
-			place = dot.Name.NamePos.String() + ": ctx.need"
-		}
-		return place == ""
-	})
-	return place
 }

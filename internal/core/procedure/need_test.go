@@ -99,15 +99,3 @@ func TestAUsersCallFindsOnlyWhatItsRuleAllows(t *testing.T) {
 		`ctx.need(write = ["e/1/b/new"])[0].value = 1`:                                   "result no such object: one that the procedure needs.",
 	})
 }
-
-func TestNeedWaitsForItsClusterVersion(t *testing.T) {
-	for _, source := range []string{
-		"def f(objects, args, ctx):\n    ctx.need(read = ['a'])",
-		"allow_call('f', write = ['a'], need_read = [])\ndef f(objects, args):\n    pass",
-	} {
-		module, err := Compile("m", source)
-		if err != nil || module.CheckVersion(1) == nil || module.CheckVersion(2) != nil {
-			t.Errorf("%s: %v", source, err)
-		}
-	}
-}

@@ -31,7 +31,6 @@ type rulebook struct {
 	priorities map[string]object.Priority // by procedure
 	signatures map[string]*Signature
 	closed     bool
-	namesNeeds bool // some rule has need_write or need_read, though perhaps an empty one
 }
 
 // declare adds the built-in functions that declare rules to a module's environment.
@@ -83,7 +82,6 @@ func (b *rulebook) allowCall(args starlark.Tuple, kwargs []starlark.Tuple) error
 	if rule.Read, err = parsePositions(read); err != nil {
 		return err
 	}
-	b.namesNeeds = b.namesNeeds || needWrite != none || needRead != none
 	if rule.NeedWrite, err = parsePositions(needWrite); err != nil {
 		return err
 	}

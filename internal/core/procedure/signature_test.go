@@ -97,13 +97,6 @@ func TestABadSignatureDoesNotCompile(t *testing.T) {
 	}
 }
 
-func TestSignaturesWaitForTheirClusterVersion(t *testing.T) {
-	module, err := Compile("m", "signature('f')\ndef f(objects, args):\n    pass")
-	if err != nil || module.CheckVersion(1) == nil {
-		t.Errorf("it is accepted at version 1, or %v", err)
-	}
-}
-
 func BenchmarkSignature(b *testing.B) {
 	for name, declaration := range map[string]string{"without": "", "with": `signature("f", args = [LINE], result = [LINE])`} {
 		for size, lines := range map[string]int{"1": 0, "1000": 999} {

@@ -29,8 +29,6 @@ var (
 	jsonTools = map[string]tool{"encode": (*meter).encodeJSON, "decode": (*meter).decodeJSON}
 )
 
-func isTool(name string) bool { return tools[name] != nil || name == "json" }
-
 // addTools adds them to an environment. Each call of one is charged to the meter that payer returns.
 func addTools(names starlark.StringDict, payer func() *meter) starlark.StringDict {
 	bind := func(name string, t tool) *starlark.Builtin {

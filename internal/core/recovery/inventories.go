@@ -93,7 +93,7 @@ func (k *Inventories) Survivors() (sources []atlas.Source) {
 	view := k.env.View
 	for i := range view.Shelves {
 		id := view.Shelves[i].ID
-		if !view.Shelves[i].Recovering() || view.Format.InUse < 2 || !slices.Contains(view.Members(id), k.env.Self) {
+		if !view.Shelves[i].Recovering() || !slices.Contains(view.Members(id), k.env.Self) {
 			continue
 		}
 		switch at := slices.IndexFunc(k.frozen, func(f frozen) bool { return f.source.Shelf == id }); {

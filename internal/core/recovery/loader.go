@@ -113,9 +113,6 @@ func (l *Loader) load(part *shelf.Revival) {
 	if part == nil {
 		return
 	}
-	if l.env.View.Format.InUse < atlas.CopiedSince {
-		part.Report.Copied = 0
-	}
 	l.leader.Do(shelf.Change{Revive: part})
 	l.leader.BulkSent(l.leader.ID(), part.Msgsize())
 	l.leader.OnCommit(custody.Urgent, func() {})

@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -24,9 +23,6 @@ import (
 // as before. A majority is still one of all places, so it still spans two regions.
 //
 // A recovery of the atlas may lose a removal. The steps are then taken back, last first. spec/barred.pml checks both ways.
-
-// BarsSince is the cluster version from which voters are barred.
-const BarsSince format.Version = 3
 
 // standing is how far a group does without a voter. It is the last byte of the context of a change that sets it.
 type standing uint8

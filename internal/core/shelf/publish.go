@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -40,15 +39,12 @@ func (f *Feeding) Has(key object.Key) bool {
 }
 
 // Report is nil for a shelf that has never heard of a feed.
-func (f *Feeding) Report(inUse format.Version) *atlas.FeedReport {
+func (f *Feeding) Report() *atlas.FeedReport {
 	if f.Atlas == 0 {
 		return nil
 	}
 	report := &atlas.FeedReport{Atlas: f.Atlas}
 	for _, s := range f.Streams {
-		if inUse < atlas.FeedDatesSince {
-			s.Sum = 0
-		}
 		if s.Length > 0 {
 			report.Lengths = append(report.Lengths, atlas.FeedLength{Feed: s.Feed, Records: s.Length, Sum: s.Sum})
 		}

@@ -117,7 +117,7 @@ func (ss *subscribers) publish() {
 	now := ss.env.Now
 	ss.waiting = slices.DeleteFunc(ss.waiting, func(to *subscriber) bool {
 		for len(to.due) > 0 && to.paidAt <= now {
-			m, bytes := to.next(ss.env.Scale.Of(publishBytes), treeProves(ss.env))
+			m, bytes := to.next(ss.env.Scale.Of(publishBytes))
 			to.paidAt = max(to.paidAt, now-stateGap) + time.Duration(bytes)*time.Second/publishRate
 			if len(m.States) > 0 {
 				ss.env.Send(to.id, m)
@@ -129,7 +129,7 @@ func (ss *subscribers) publish() {
 
 // next makes a message of the states that have been due longest, and closes it at most bytes.
 // One that was asked for before the subscriber came cannot be dated, and goes only as a change to one that it was sent.
-func (to *subscriber) next(most int, withPermits bool) (m *wire.Publish, bytes int) {
+func (to *subscriber) next(most int) (m *wire.Publish, bytes int) {
 	m = &wire.Publish{States: make([]wire.Published, 0, min(len(to.due), most/stateBytes))}
 	done := 0
 	for ; done < len(to.due) && bytes < most; done++ {
@@ -148,8 +148,6 @@ func (to *subscriber) next(most int, withPermits bool) (m *wire.Publish, bytes i
 		published := wire.Published{State: state, Undated: true}
 		if found {
 			published = wire.Published{State: state, Stamp: heard.stamp, After: f.proof.sentAt - heard.at + f.proof.after}
-		}
-		if found && withPermits {
 			published.Shelf, published.Permitted = f.proof.shelf, f.proof.permitted
 		}
 		m.States = append(m.States, published)

@@ -5,9 +5,6 @@ import "github.com/halden-market/fletch/internal/core/format"
 //go:generate go run -C ../../../tools ./encoders $PWD/confirm.go confirm_gen.go
 //msgp:tuple ConfirmDisk DiskConfirmed
 
-// ConfirmationsSince is the cluster version from which a proxy passes on an operator's word for the disks of others.
-const ConfirmationsSince format.Version = 3
-
 // ConfirmDisk is an operator's word that the receiver's disk is current, if it is in that run. A Run of 0 only asks for the run.
 type ConfirmDisk struct {
 	RequestID uint64
@@ -15,7 +12,7 @@ type ConfirmDisk struct {
 }
 
 // Since implements format.Added.
-func (*ConfirmDisk) Since() format.Version { return ConfirmationsSince }
+func (*ConfirmDisk) Since() format.Version { return 3 }
 
 // DiskConfirmed answers with the sender's run. It has obeyed if the request named that.
 type DiskConfirmed struct {
@@ -24,4 +21,4 @@ type DiskConfirmed struct {
 }
 
 // Since implements format.Added.
-func (*DiskConfirmed) Since() format.Version { return ConfirmationsSince }
+func (*DiskConfirmed) Since() format.Version { return 3 }

@@ -10,9 +10,6 @@ import (
 //go:generate go run -C ../../../tools ./encoders $PWD/flush.go flush_gen.go
 //msgp:tuple Flush Flushed
 
-// FlushSince is the cluster version from which a Flush may be sent.
-const FlushSince format.Version = 2
-
 // Flush follows some bulk to a shelf. It asks for a Flushed once that shelf's followers have all that it has logged so far.
 // Both only set a pace: see custody/bulk.go.
 type Flush struct {
@@ -30,10 +27,10 @@ type Flushed struct {
 }
 
 // Since implements format.Added.
-func (*Flush) Since() format.Version { return FlushSince }
+func (*Flush) Since() format.Version { return 2 }
 
 // Since implements format.Added.
-func (*Flushed) Since() format.Version { return FlushSince }
+func (*Flushed) Since() format.Version { return 2 }
 
 // Addressee implements ShelfMessage.
 func (m *Flush) Addressee() object.ShelfID { return m.To }

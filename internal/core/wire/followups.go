@@ -29,9 +29,6 @@ type FollowUpQuery struct {
 	Key object.Key `since:"2"`
 }
 
-// ByKeySince is the cluster version from which a FollowUpQuery may have a key.
-const ByKeySince format.Version = 2
-
 // FollowUpCounts counts follow-ups by state.
 type FollowUpCounts struct {
 	Pending, Late, Failed int
@@ -69,12 +66,6 @@ type FollowUpsResponse struct {
 	More      bool      // follow those
 }
 
-// DropsSince is the cluster version from which follow-ups can be dropped in bulk.
-const DropsSince format.Version = 2
-
-// ChasesSince is the cluster version from which a bulk drop also takes those that move meanwhile.
-const ChasesSince format.Version = 3
-
 // FollowUpChoice picks the follow-ups of a state. For, if set, picks only those for one procedure or endpoint.
 type FollowUpChoice struct {
 	State FollowUpState
@@ -95,7 +86,7 @@ type DropRequest struct {
 func (m *DropRequest) Addressee() object.ShelfID { return m.To }
 
 // Since implements format.Added.
-func (*DropRequest) Since() format.Version { return DropsSince }
+func (*DropRequest) Since() format.Version { return 2 }
 
 // DropResponse answers a DropRequest, once that has committed.
 type DropResponse struct {
@@ -112,4 +103,4 @@ type DropResponse struct {
 }
 
 // Since implements format.Added.
-func (*DropResponse) Since() format.Version { return DropsSince }
+func (*DropResponse) Since() format.Version { return 2 }

@@ -8,9 +8,6 @@ import (
 //go:generate go run -C ../../../tools ./encoders $PWD/needs.go needs_gen.go
 //msgp:tuple Needs
 
-// NeedsAgainSince is the cluster version from which every origin takes a second Needs for one request.
-const NeedsAgainSince = 3
-
 // Needs hands a request back to its origin, with the keys that its call has found. The origin sends
 // it again with those. It is only a hint: another copy of the request may run at any time.
 type Needs struct {

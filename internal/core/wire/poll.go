@@ -10,9 +10,6 @@ import (
 //go:generate go run -C ../../../tools ./encoders $PWD/poll.go poll_gen.go
 //msgp:tuple PollRequest PollResult
 
-// PollsSince is the cluster version from which a hub asks all proxies on behalf of its region.
-const PollsSince format.Version = 2
-
 // PollRequest asks a hub to find out whether most proxies have a newer atlas.
 type PollRequest struct {
 	Stamp time.Duration
@@ -20,7 +17,7 @@ type PollRequest struct {
 }
 
 // Since implements format.Added.
-func (*PollRequest) Since() format.Version { return PollsSince }
+func (*PollRequest) Since() format.Version { return 2 }
 
 // PollResult says that most proxies, asked after the request had arrived, showed no atlas newer than Atlas.
 type PollResult struct {
@@ -29,4 +26,4 @@ type PollResult struct {
 }
 
 // Since implements format.Added.
-func (*PollResult) Since() format.Version { return PollsSince }
+func (*PollResult) Since() format.Version { return 2 }

@@ -10,9 +10,6 @@ import (
 //go:generate go run -C ../../../tools ./encoders $PWD/rush.go rush_gen.go
 //msgp:tuple Rush SharedRead
 
-// RushesSince is the cluster version from which holders tell of rushes, and reads are shared.
-const RushesSince format.Version = 2
-
 // Rush is a holder's word that its shelf's hot objects are in such demand that others should spare it what they can.
 type Rush struct {
 	// Demand is the reads and operations a second on those objects, shared ones included. Rejections is the part that is rejected calls.
@@ -47,7 +44,7 @@ type SharedRead struct {
 }
 
 // Since says that the message is new in that version.
-func (*SharedRead) Since() format.Version { return RushesSince }
+func (*SharedRead) Since() format.Version { return 2 }
 
 // Addressee implements ShelfMessage.
 func (m *SharedRead) Addressee() object.ShelfID { return m.Shelf }

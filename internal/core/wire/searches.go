@@ -8,9 +8,6 @@ import (
 //go:generate go run -C ../../../tools ./encoders $PWD/searches.go searches_gen.go
 //msgp:tuple Sought Searches
 
-// SearchesSince is the cluster version from which hubs merge searches.
-const SearchesSince format.Version = 3
-
 // Sought is one proxy's Search. Whoever holds one of the objects tells that proxy.
 type Sought struct {
 	Seeker object.ProxyID
@@ -24,4 +21,4 @@ type Searches struct {
 }
 
 // Since implements format.Added.
-func (*Searches) Since() format.Version { return SearchesSince }
+func (*Searches) Since() format.Version { return 3 }

@@ -11,9 +11,6 @@ import (
 )
 
 func (s *Server) listErasures(x *exchange) *problem.Problem {
-	if p := s.admin.NeedsFeeds(); p != nil {
-		return p
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), x.Timeout)
 	defer cancel()
 	a := s.backend.Atlas()

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -13,7 +12,6 @@ func (f *fake) LastVersion(object.Key, time.Duration) (object.Version, bool) { r
 
 func TestAnErasureThroughNoVersionCoversAllOfADeletedKeysValues(t *testing.T) {
 	h := start(t, Config{})
-	h.edit(func(a *atlas.Atlas) { a.Format.InUse = atlas.FeedsSince })
 	h.mu.Lock()
 	h.values["live"] = object.Value{Version: 7, JSON: []byte("1")}
 	h.values["again"] = object.Value{Version: 8, JSON: []byte("1")}
@@ -29,7 +27,6 @@ func TestAnErasureThroughNoVersionCoversAllOfADeletedKeysValues(t *testing.T) {
 
 func TestAnErasureCoversNoVersionThatItsKeyHasYetToReachOrStillHas(t *testing.T) {
 	h := start(t, Config{})
-	h.edit(func(a *atlas.Atlas) { a.Format.InUse = atlas.FeedsSince })
 	h.mu.Lock()
 	h.values["live"] = object.Value{Version: 7, JSON: []byte("1")}
 	h.mu.Unlock()

@@ -127,7 +127,6 @@ func TestASecretInPlaceOfANameIsRefusedAndNotLogged(t *testing.T) {
 
 func TestAKeyWithASecretInItIsErasedAndNotLogged(t *testing.T) {
 	h := start(t, Config{})
-	h.edit(func(a *atlas.Atlas) { a.Format.InUse = atlas.FeedsSince })
 	secret, _ := h.mint(client.TokenSpec{Name: "shop", Scopes: []string{"read"}})
 	h.expect(h.send("POST /v1/erasures", `{"key":"issued/`+secret+`","through_version":2}`), http.StatusOK, "")
 	if strings.Contains(h.log.String(), secret) {

@@ -134,9 +134,6 @@ func TestAnEndpointKeepsItsSecretUntilItIsGivenAnother(t *testing.T) {
 
 func TestABulkDropMustNameAState(t *testing.T) {
 	h := start(t, Config{})
-	h.atVersion(1)
-	h.expect(h.send("DELETE /v1/follow-ups?state=failed", ""), 400, "one by one")
-	h.atVersion(2)
 	h.expect(h.send("DELETE /v1/follow-ups?state=failed&for=crm", ""), 200, `{"dropped":23,"unfinished":[4]}`)
 	for _, query := range []string{"", "?for=crm", "?state=done", "?state=failed&for="} {
 		h.expect(h.send("DELETE /v1/follow-ups"+query, ""), 400, "invalid")

@@ -30,12 +30,12 @@ func (x *exchange) forgetID() {
 	x.Response.Header.Del("Idempotency-Key")
 }
 
-// tellEpoch gives a caller the epoch for her next IDs. From cluster version 2 the header is there even for 0. By that a
-// browser knows that every proxy allows the newer request headers, which it cannot try out without failing.
+// tellEpoch gives a caller the epoch for her next IDs. The header is there even for 0, since the
+// TypeScript client of earlier releases sends a page's newer request headers only once it has seen one.
 func (s *Server) tellEpoch(x *exchange) {
-	if a := s.backend.Atlas(); x.Token != nil && a.Format.InUse >= 2 {
+	if x.Token != nil {
 		var digits [20]byte
-		x.Response.Header.SetBytesV("Fletch-Epoch", strconv.AppendUint(digits[:0], uint64(a.Epoch()), 10))
+		x.Response.Header.SetBytesV("Fletch-Epoch", strconv.AppendUint(digits[:0], uint64(s.backend.Atlas().Epoch()), 10))
 	}
 }
 

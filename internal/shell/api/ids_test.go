@@ -13,7 +13,6 @@ import (
 
 // loseShelf raises the epoch, and returns it.
 func (h *harness) loseShelf() object.Epoch {
-	h.atVersion(2)
 	h.edit(func(a *atlas.Atlas) { a.Shelves = append(a.Shelves, atlas.Shelf{State: atlas.Lost}) })
 	return h.Atlas().Epoch()
 }
@@ -21,10 +20,6 @@ func (h *harness) loseShelf() object.Epoch {
 func TestAnIDsTextCarriesItsEpoch(t *testing.T) {
 	h := start(t, Config{})
 	ann := h.login(admin.MaxLimit, 0).as("ann")
-	if told := h.send("GET /v1/caller", "").Header.Get("Fletch-Epoch"); told != "" {
-		t.Errorf("at version 1 the epoch is told as %q", told)
-	}
-	h.atVersion(2)
 	if told := h.send("GET /v1/caller", "").Header.Get("Fletch-Epoch"); told != "0" {
 		t.Errorf("before any recovery the epoch is told as %q", told)
 	}

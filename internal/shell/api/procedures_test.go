@@ -8,7 +8,6 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/plaintext/saved"
 )
@@ -147,34 +146,11 @@ func TestADeployThatNamesAMissingProcedureIsRefused(t *testing.T) {
 	h.expect(deploy("a", "b.h"), 200, `"version":4`)
 }
 
-func TestAModuleThatAnOldProxyCouldNotCompileWaitsForTheClusterVersion(t *testing.T) {
-	h := start(t, Config{})
-	raise := func(version format.Version) {
-		next := h.Atlas().Edit()
-		next.Format = format.At(version)
-		h.atlas.Store(next)
-	}
-	sources := []string{"def f(objects, args): return sum(args)", "-- m.star --\nload('a.star', 'x')\ndef f(objects, args): pass\n-- a.star --\nx = 1\n"}
-	raise(1)
-	for _, source := range sources {
-		h.expect(h.send("PUT /v1/procedures/m", source, "Content-Type: text/plain"), 400, "needs cluster version 2")
-		if _, p := admin.CheckSetup(&client.Setup{Modules: []client.ModuleSource{{Module: client.Module{Name: "m"}, Source: source}}}, 1); p == nil {
-			t.Errorf("a restore takes %q", source)
-		}
-	}
-	h.expectUntouched()
-	raise(2)
-	for _, source := range sources {
-		h.expect(h.send("PUT /v1/procedures/m", source, "Content-Type: text/plain"), 200, "")
-	}
-}
-
 func TestAModuleIsDeployedHoweverItWasSaved(t *testing.T) {
 	for _, source := range []string{"def f(objects, args): return 'Zoë'", "-- m.star --\nload('a.star', 'x')\ndef f(objects, args): return x\n-- a.star --\nx = 'Zoë'"} {
 		saved.Each(t, "m.star", source, func(t *testing.T, path string) {
 			h := start(t, Config{})
 			next := h.Atlas().Edit()
-			next.Format = format.At(2)
 			h.atlas.Store(next)
 			file, err := os.ReadFile(path)
 			must(t, err)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -109,17 +108,6 @@ func TestAPlanIsNotShownForAShelfThatItDoesNotCover(t *testing.T) {
 	h.atlas.Store(next)
 	h.expect(h.send("GET /v1/shelves/1/recovery", ""), 200, `"awaits_approval":true`)
 	h.expect(h.send("GET /v1/shelves/2/recovery", ""), 200, `"successor":0,"done":false,"awaited_shelves":[3]`)
-}
-
-// Its survivors would seem to be silent, and the operator might give them up.
-func TestARecoveryThatAnUpgradeHasInterruptedSaysHowToEndIt(t *testing.T) {
-	h := start(t, Config{})
-	next := h.Atlas().Edit()
-	next.Format = format.At(1)
-	next.Shelves = []atlas.Shelf{{ID: 1, Home: 1, State: atlas.Lost, Stranded: true}, {ID: 2, Home: 1, State: atlas.Lost}}
-	h.atlas.Store(next)
-	h.expect(h.send("GET /v1/shelves/1/recovery", ""), 400, "raise-version")
-	h.expect(h.send("GET /v1/shelves/2/recovery", ""), 200, `"done":true`)
 }
 
 // Bug 1125. The lost shelf was nobody's heir.

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 )
 
@@ -49,11 +47,8 @@ func FuzzCanonicalJSON(f *testing.F) {
 	})
 }
 
-func (h *harness) atVersion(v format.Version) { h.edit(func(a *atlas.Atlas) { a.Format.InUse = v }) }
-
 func TestARetryInAnotherSpellingGetsTheFirstOutcome(t *testing.T) {
 	h := start(t, Config{})
-	h.atVersion(2)
 	for line, body := range map[string]string{
 		"PUT /v1/objects/a": "?", "POST /v1/txn": `{"put":{"b":?}}`, "POST /v1/call/counter.add": `{"write":["c"],"args":{"n":1,"note":?}}`,
 	} {
@@ -70,23 +65,30 @@ func TestARetryInAnotherSpellingGetsTheFirstOutcome(t *testing.T) {
 	h.expect(h.send("GET /v1/objects/a", ""), 200, `{"b":1.0,"a":"\u00eb"}`)
 }
 
-func TestARetryMatchesItsReceiptAcrossARaiseOfTheVersion(t *testing.T) {
+func TestARetryInAnotherSpellingMatchesAReceiptThatIsOnlyLookedUp(t *testing.T) {
 	h := start(t, Config{})
-	for _, versions := range [][2]format.Version{{1, 2}, {2, 1}} { // the second is at a proxy that has yet to hear of it
-		id := "Idempotency-Key: " + client.NewID()
-		h.atVersion(versions[0])
-		first := h.expect(h.send("PUT /v1/objects/a", `{"b":1,"a":2.0}`, id), 200, "")
-		h.atVersion(versions[1])
-		h.expect(h.send("PUT /v1/objects/a", `{"b":1,"a":2.0}`, id), 200, first.body)
-	}
-	if ops, _ := h.seen(); ops[0].Canonical != 0 {
-		t.Error("version 1 has no such field")
-	}
+	id := "Idempotency-Key: " + client.NewID()
+	first := h.expect(h.send("PUT /v1/objects/a", `{"b":1,"a":2.0}`, id), 200, "")
+	h.mu.Lock()
+	h.script.onlyLooksUp = true
+	h.mu.Unlock()
+	h.expect(h.send("PUT /v1/objects/a", `{"a":2.0, "b":1}`, id), 200, first.body)
+}
+
+// A receipt from before cluster version 2 has only the fingerprint of the first spelling.
+func TestARetryMatchesAReceiptOfTheFirstRelease(t *testing.T) {
+	h := start(t, Config{})
+	id := "Idempotency-Key: " + client.NewID()
+	first := h.expect(h.send("PUT /v1/objects/a", `{"b":1,"a":2.0}`, id), 200, "")
+	ops, _ := h.seen()
+	h.mu.Lock()
+	h.receipts[ops[0].ID] = receipt{ops[0].Fingerprint(), h.receipts[ops[0].ID].outcome}
+	h.mu.Unlock()
+	h.expect(h.send("PUT /v1/objects/a", `{"b":1,"a":2.0}`, id), 200, first.body)
 }
 
 func TestACommandInAnotherSpellingIsTheSameCommand(t *testing.T) {
 	h := start(t, Config{})
-	h.atVersion(2)
 	id := "Idempotency-Key: " + client.NewID()
 	h.send("PUT /v1/endpoints/mail", `{"url":"https://mail.example/a"}`, id)
 	h.send("PUT /v1/endpoints/%6dail", `{ "url": "https:\/\/mail.example\/a" }`, id)

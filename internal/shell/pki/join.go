@@ -39,7 +39,7 @@ type joinRequest struct {
 	Formats                 format.Range
 	Token                   string
 	Name, Region, Addr, URL string
-	Draft                   string         `json:",omitempty" since:"2"` // always format.SecondRelease
+	Draft                   string         `json:",omitempty" since:"2"` // no longer sent
 	Outlived                object.ProxyID `json:",omitempty" since:"2"`
 	NewestDraft             string         `json:",omitempty" since:"3"` // always format.ThirdRelease
 	Names                   []string       `json:",omitempty" since:"4"` // format.Names
@@ -62,7 +62,7 @@ func Join(ctx context.Context, addr, token string, key *Key, who atlas.JoinReque
 		return nil, err
 	}
 	answer, err := sendJoinRequest(ctx, addr, config, joinRequest{
-		Formats: format.ThisBuild(), Draft: format.SecondRelease, NewestDraft: format.ThirdRelease, Names: format.Names(),
+		Formats: format.ThisBuild(), NewestDraft: format.ThirdRelease, Names: format.Names(),
 		Token: token, Name: who.Name, Region: who.Region, Addr: who.Addr, URL: who.URL, Outlived: who.Outlived,
 	})
 	switch {
@@ -182,7 +182,7 @@ func (p *joinRequest) check(a *atlas.Atlas, now object.Millis) error {
 	if _, _, err := net.SplitHostPort(p.Addr); err != nil {
 		return fmt.Errorf("the joining proxy's peer address: %w", err)
 	}
-	return cmp.Or(p.Formats.Check(a.Format), format.CheckPeer(p.Formats.Newest, p.Names...))
+	return cmp.Or(p.Formats.Check(a.Format.Lifted()), format.CheckPeer(p.Formats.Newest, p.Names...))
 }
 
 func respond(conn net.Conn, r joinResponse) error {

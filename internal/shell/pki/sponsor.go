@@ -51,7 +51,7 @@ func admissionDigest(key []byte, generation int64) []byte {
 // the cluster has formed, since the joins before that may be forgotten.
 func (i *Identity) Sponsor(key []byte) (*atlas.Sponsorship, error) {
 	a, _ := i.state()
-	if a.Format.InUse < atlas.SponsorsSince || a.Version < atlas.FirstReplicated {
+	if a.Version < atlas.FirstReplicated {
 		return nil, nil
 	}
 	signature, err := ecdsa.SignASN1(rand.Reader, i.key.private, admissionDigest(key, int64(a.Version.Generation())))

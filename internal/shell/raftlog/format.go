@@ -15,7 +15,7 @@ import (
 var (
 	atlasKey  = []byte("atlas")
 	formatKey = []byte("format")
-	marksKey  = []byte("marks") // from wire.MarksSince
+	marksKey  = []byte("marks")
 )
 
 // formatRecord is the value of formatKey: the cluster version of the atlas beside it. It is plain

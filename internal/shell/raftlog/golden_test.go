@@ -30,7 +30,7 @@ func TestGoldenDisk(t *testing.T) {
 		check(t, d.SaveAtlas(&a))
 		check(t, d.write(w))
 		check(t, d.write(large))
-		if s.Version >= wire.MarksSince {
+		if s.Version >= 2 {
 			marks := make(wire.KnownMarks, 1)
 			s.Fill(&marks[0])
 			check(t, d.write(replica.Write{Marks: marks}))
@@ -45,6 +45,9 @@ func TestGoldenDisk(t *testing.T) {
 		for ok := records.First(); ok; ok = records.Next() {
 			value := records.Value()
 			if bytes.Equal(records.Key(), formatKey) {
+				if s.Version < format.Oldest { // this build lifts the record, and must still read the one of that release
+					value = encodeFormat(a.Format)
+				}
 				value, _, _ = bytes.Cut(value, []byte(draftMark)) // the draft is a digest of these lines
 			}
 			s.Line("record %q: %x", records.Key(), value)

@@ -295,9 +295,9 @@ func TestADraftLeavesNoMarkAtAReleasedVersion(t *testing.T) {
 
 func TestABuildOpensOnlyTheDisksOfItsClusterVersions(t *testing.T) {
 	for cluster, want := range map[format.Cluster]error{
-		format.At(format.Oldest):                            nil,
-		format.At(format.Newest):                            nil,
-		format.At(format.Oldest - 1):                        format.ErrTooNew,
+		format.At(format.Oldest): nil,
+		format.At(format.Newest): nil,
+		format.At(1):             nil,
 		{InUse: format.Newest, Required: format.Newest + 1}: format.ErrTooOld,
 	} {
 		fs := vfs.NewMem()
@@ -313,6 +313,24 @@ func TestABuildOpensOnlyTheDisksOfItsClusterVersions(t *testing.T) {
 		} else if err == nil {
 			check(t, store.Close())
 		}
+	}
+}
+
+func TestTheDiskOfAnEarlierVersionIsMarkedAsItOpens(t *testing.T) {
+	for salvage, want := range map[bool]format.Cluster{false: format.At(format.Oldest), true: format.At(2)} {
+		fs := vfs.NewMem()
+		d := start(t, Config{FS: fs})
+		check(t, d.SaveAtlas(&atlas.Atlas{Format: format.At(2)}))
+		check(t, d.db.Set(formatKey, encodeFormat(format.At(2)), pebble.Sync))
+		d.close(t)
+		store, _, err := Open(Config{Dir: "/data", FS: fs, Salvage: salvage})
+		check(t, err)
+		record, closer, err := store.db.Get(formatKey)
+		check(t, err)
+		if !bytes.Equal(record, encodeFormat(want)) {
+			t.Errorf("opened for a salvage: %t. Its record is %q", salvage, record)
+		}
+		check(t, errors.Join(closer.Close(), store.Close()))
 	}
 }
 

@@ -23,8 +23,6 @@ const (
 // outlivedError says that a disk belongs to a proxy that had been removed before it started.
 type outlivedError struct {
 	id object.ProxyID
-	// mayAsk is set if every member would understand a request to return, and not take it for an ordinary join.
-	mayAsk bool
 }
 
 func (*outlivedError) Error() string { return "this disk's proxy has been removed from the cluster" }
@@ -32,7 +30,7 @@ func (*outlivedError) Error() string { return "this disk's proxy has been remove
 // comeBack has a new proxy admitted in the place of the one that replaced this disk's (see atlas.CheckReturn).
 // Until then it touches nothing of the old one, so a refusal leaves the folder as it was.
 func comeBack(ctx context.Context, c *Config, outlived *outlivedError) error {
-	if !outlived.mayAsk || !c.canJoin() {
+	if !c.canJoin() {
 		return outlived.explain(c.Dir)
 	}
 	staging := filepath.Join(c.Dir, nextKeyFolder)

@@ -78,7 +78,7 @@ func (l *Links) Detoured() (ids []object.ProxyID) {
 // seek searches for a detour, unless it has just done so.
 func (s *sender) seek(target *peer, now time.Duration) {
 	d := &target.detour
-	if d.sought != 0 && now-d.sought < seekEvery<<min(d.misses/2, seekDoublings) || target.cut || !s.table.uses(frameSeek) {
+	if d.sought != 0 && now-d.sought < seekEvery<<min(d.misses/2, seekDoublings) || target.cut {
 		return
 	}
 	d.sought = now

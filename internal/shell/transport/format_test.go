@@ -83,6 +83,35 @@ func TestAProxyIsToldThatItsBuildIsTooOld(t *testing.T) {
 	}
 }
 
+// On the data of version 2 this build acts as at version 3, so it must stay apart from a proxy that does not.
+func TestNoLinkIsMadeWithAProxyThatKeepsToAnEarlierVersion(t *testing.T) {
+	for _, peer := range []struct {
+		required, newest format.Version
+		want             helloKind
+	}{
+		{2, 2, sayRefused},
+		{2, 3, sayRefused},
+		{2, format.Newest, sayWelcome},
+		{3, 3, sayWelcome}, // this proxy's disk is from before the rise
+	} {
+		c := planCluster(t, "a", "a")
+		c.edit(func(a *atlas.Atlas) { a.Format = format.At(2) })
+		victim := c.node(2)
+		c.node(1).kill()
+		c.start(victim, c.atlas)
+		conn := must(tls.Dial("tcp", victim.addr, must(pki.NewIdentity(c.node(1).key, c.atlas)).PeerConfig()))
+		_ = conn.SetDeadline(time.Now().Add(timeout))
+		_ = binary.Write(conn, binary.BigEndian, hello{peer.required, peer.newest, wantLink, 0, 1})
+		var answer hello
+		_ = binary.Read(conn, binary.BigEndian, &answer)
+		_ = conn.Close()
+		// A higher version in the answer would make the earlier release exit, on every proxy that dials this one.
+		if answer.Kind != peer.want || answer.Required != 2 {
+			t.Errorf("the answer to %+v is %+v", peer, answer)
+		}
+	}
+}
+
 func TestABuildOfAnEarlierLayoutIsNotHeard(t *testing.T) {
 	c := planCluster(t, "a", "a")
 	victim := c.node(1)

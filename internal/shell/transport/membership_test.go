@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/dev/loopback"
 	"github.com/halden-market/fletch/internal/shell/pki"
@@ -193,17 +192,4 @@ func TestALeavingRelayIsReplacedWhileItStillWorks(t *testing.T) {
 	eventually(t, "another is in use", func() bool { p := way(); return p != nil && p.id != relay.id })
 	c.reach(origin, c.node(3), 1)
 	c.reach(origin, relay, 1)
-}
-
-func TestARemovedProxyLearnsTheClusterVersion(t *testing.T) {
-	c := planCluster(t, "a", "b")
-	old := c.atlas.Edit()
-	old.Format = format.At(1)
-	c.edit(func(a *atlas.Atlas) { a.Proxies[0].State = atlas.Removed })
-	c.start(c.node(2), c.atlas)
-	c.start(c.node(1), old)
-	awaitRemoved(t, c.node(1))
-	if got := c.node(1).RemovedAt(); got != format.Newest {
-		t.Errorf("it has heard of version %d", got)
-	}
 }

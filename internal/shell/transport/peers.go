@@ -102,9 +102,6 @@ func (p *peer) broken(now time.Duration) bool {
 	return p.direct && p.failed != 0 && !p.silent() && !p.removed()
 }
 
-// uses reports whether the cluster version allows a kind of frame.
-func (t *peerTable) uses(kind frameKind) bool { return t.atlas.Format.InUse >= kind.Since() }
-
 // dialOnce asks for one attempt to link to a peer that another proxy cannot reach, unless that seems hopeless or is for others to do.
 func (t *peerTable) dialOnce(p *peer, now time.Duration) {
 	if !p.dialOnce && !p.silent() && !p.recentlyFailed(now) && t.rescues(p.region) {
@@ -128,7 +125,7 @@ func (t *peerTable) rescues(target atlas.RegionID) bool {
 			proxies += len(members)
 		}
 	}
-	return regions < rescueRegions || proxies < rescuers || !t.uses(frameSeek)
+	return regions < rescueRegions || proxies < rescuers
 }
 
 func (t *peerTable) wants(p *peer) bool {

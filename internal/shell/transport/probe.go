@@ -69,7 +69,7 @@ const largestPacket = 9000
 // pad fills a packet, unless that was done lately. Where only large packets vanish, what follows then fails
 // as real traffic would. A small ping or search by itself would pass.
 func (s *sender) pad(c *conn, now time.Duration) {
-	if (c.padded == 0 || now-c.padded > deadAfter) && s.table.uses(framePadding) && s.prepareControl(c, now) {
+	if (c.padded == 0 || now-c.padded > deadAfter) && s.prepareControl(c, now) {
 		c.padded = now
 		c.pingDue = true
 		c.out.frame(frame{kind: framePadding, body: make([]byte, largestPacket)})

@@ -26,7 +26,7 @@ var (
 // A snapshot is a series of pieces, each in a frame: its message without the state, then the state as it is encoded,
 // and last an empty piece. A frameTransfer before them asks the peer to confirm each. That paces them (see package flow),
 // and tells which need not be kept. If the connection breaks or stalls, a new one goes on from the oldest that
-// is kept, and the encoder never notices. Before cluster version 2 nothing is confirmed, paced or resumed.
+// is kept, and the encoder never notices.
 type shipper struct {
 	*bulk
 	peer   *peer
@@ -35,7 +35,7 @@ type shipper struct {
 	session *session          // nil while there is none
 	replies chan confirmation // from that session; closed when it ends
 
-	transfer    uint64  // names the snapshot under way; 0 if it is not to be confirmed
+	transfer    uint64  // names the snapshot under way
 	confirmed   uint64  // how many of its pieces have been
 	unconfirmed []piece // those that follow
 	progressed  time.Duration
@@ -52,11 +52,8 @@ type confirmation struct {
 }
 
 // send returns once the peer has a whole snapshot.
-func (s *shipper) send(m *replica.Message, confirm bool) error {
-	s.transfer, s.confirmed, s.unconfirmed = 0, 0, nil
-	if confirm {
-		s.transfer = rand.Uint64() | 1
-	}
+func (s *shipper) send(m *replica.Message) error {
+	s.transfer, s.confirmed, s.unconfirmed = rand.Uint64()|1, 0, nil
 	head := *m
 	head.Snapshot = m.Snapshot.WithData(nil)
 	if err := s.announce(); err != nil {
@@ -86,13 +83,11 @@ func (s *shipper) Write(state []byte) (n int, err error) {
 
 // add sends the next piece, once there is room for it.
 func (s *shipper) add(body []byte) error {
-	if s.transfer != 0 {
-		if err := s.await(func() bool { return s.window.Room() > 0 && len(s.replies) == 0 }); err != nil {
-			return err
-		}
-		s.unconfirmed = append(s.unconfirmed, piece{slices.Clone(body), s.now()})
-		s.window.Sent(len(body))
+	if err := s.await(func() bool { return s.window.Room() > 0 && len(s.replies) == 0 }); err != nil {
+		return err
 	}
+	s.unconfirmed = append(s.unconfirmed, piece{slices.Clone(body), s.now()})
+	s.window.Sent(len(body))
 	return s.resumeAfter(writeBulk(s.session, s.self, s.peer.id, body))
 }
 
@@ -143,9 +138,6 @@ func (s *shipper) resumeAfter(err error) error {
 
 // announce names the transfer, and sends again the pieces that are not confirmed.
 func (s *shipper) announce() error {
-	if s.transfer == 0 {
-		return nil
-	}
 	where := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.transfer), s.confirmed)
 	err := writeFrame(s.session, frame{frameTransfer, s.self, s.peer.id, where})
 	for i := 0; i < len(s.unconfirmed) && err == nil; i++ {

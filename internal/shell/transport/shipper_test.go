@@ -7,9 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/flow"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
@@ -78,17 +76,5 @@ func TestASnapshotWaitsForItsConfirmations(t *testing.T) {
 	eventually(t, "it arrives", func() bool { return to.has(from, 1) })
 	if sent := sentBefore.Load(); sent > 8*flow.Least {
 		t.Errorf("%d bytes were sent before any was read", sent)
-	}
-}
-
-func TestASnapshotArrivesBeforeTheClusterVersionHasRisen(t *testing.T) {
-	c := planCluster(t, "a", "b")
-	c.edit(func(a *atlas.Atlas) { a.Format = format.At(1) })
-	c.run()
-	from, to, data := c.node(1), c.node(2), randomBytes(2<<20)
-	from.Send(to.id, inParts(1, data, 1, nil))
-	eventually(t, "it arrives", func() bool { return to.has(from, 1) })
-	if !bytes.Equal(to.from(from)[0].Snapshot.Data, data) {
-		t.Error("it was changed")
 	}
 }

@@ -100,7 +100,7 @@ func (x *Request) since(own *atlas.Atlas) (atlas.Version, *problem.Problem) {
 }
 
 // identifyCommand lets the atlas know other attempts at a command. Another request with the same ID is another command.
-// From cluster version 2 its spelling does not count. An attempt from before then is known by its bytes.
+// Its spelling does not count, except that an attempt from before cluster version 2 is known by its bytes.
 func (x *Request) identifyCommand(a *atlas.Atlas, c *atlas.Command) *problem.Problem {
 	id, given, p := x.Envelope.GivenID()
 	if !given {
@@ -112,7 +112,7 @@ func (x *Request) identifyCommand(a *atlas.Atlas, c *atlas.Command) *problem.Pro
 		return binary.BigEndian.Uint64(sum[:]) | 1
 	}
 	c.ID, c.Date = digest(string(target), x.spec), id.Time()
-	if a.Format.InUse >= 2 && !slices.ContainsFunc(a.Applied, func(past atlas.AppliedCommand) bool { return past.ID == c.ID }) {
+	if !slices.ContainsFunc(a.Applied, func(past atlas.AppliedCommand) bool { return past.ID == c.ID }) {
 		c.ID = digest(operations.CanonicalTarget(string(target)), operations.CanonicalJSON(x.spec))
 	}
 	return nil

@@ -14,7 +14,6 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
@@ -141,7 +140,7 @@ func (s *Handlers) BeginRestore(x *Request) *problem.Problem {
 	if inUse := int(s.backend.Atlas().Format.InUse); spec.ClusterVersion > inUse {
 		return problem.Invalid.Because("the backup is of cluster version %d, and this cluster is at %d: upgrade it first", spec.ClusterVersion, inUse)
 	}
-	restore, setup, p := checkRestore(id, &spec, s.backend.Atlas().Format.InUse)
+	restore, setup, p := checkRestore(id, &spec)
 	if p != nil {
 		return p
 	}
@@ -153,14 +152,14 @@ func CheckRestore(spec *client.RestoreSpec) error {
 	if size := encodedSize(spec); size > jsonl.MaxBatch {
 		return fmt.Errorf("its setup has %d bytes, and a restore takes %d", size, jsonl.MaxBatch)
 	}
-	if _, _, p := checkRestore("", spec, format.Newest); p != nil {
+	if _, _, p := checkRestore("", spec); p != nil {
 		return errors.New(p.Detail)
 	}
 	return nil
 }
 
 // checkRestore checks the setup too, so that nothing is loaded in vain.
-func checkRestore(id string, spec *client.RestoreSpec, inUse format.Version) (*atlas.Restore, *atlas.Setup, *problem.Problem) {
+func checkRestore(id string, spec *client.RestoreSpec) (*atlas.Restore, *atlas.Setup, *problem.Problem) {
 	badRegion := func(name string) bool {
 		_, err := object.ParseKey("k@" + name)
 		return err != nil
@@ -178,7 +177,7 @@ func checkRestore(id string, spec *client.RestoreSpec, inUse format.Version) (*a
 		used = used.With(object.Span{First: object.Millis(span[0]), Last: object.Millis(span[1])}, 0)
 	}
 	regions := slices.Compact(slices.Sorted(slices.Values(spec.Regions)))
-	setup, p := CheckSetup(&spec.Setup, inUse)
+	setup, p := CheckSetup(&spec.Setup)
 	floor := backup.OwnFloor(object.Version(spec.HighestVersion), rand.Uint32()) // that of the first request stays
 	return &atlas.Restore{ID: id, Floor: floor, Used: used, Regions: regions}, setup, p
 }
@@ -216,7 +215,7 @@ func (s *Handlers) FinishRestore(x *Request) *problem.Problem {
 	if p := s.readJSON(x, jsonl.MaxBatch, &described); p != nil {
 		return p
 	}
-	setup, p := CheckSetup(&described, s.backend.Atlas().Format.InUse)
+	setup, p := CheckSetup(&described)
 	if p != nil {
 		return p
 	}

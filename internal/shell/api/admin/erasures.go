@@ -12,7 +12,7 @@ import (
 
 func (s *Handlers) Erase(x *Request) *problem.Problem {
 	var spec client.Erasure
-	if p := cmp.Or(s.readSpec(x, &spec), s.NeedsFeeds()); p != nil {
+	if p := s.readSpec(x, &spec); p != nil {
 		return p
 	}
 	key, err := object.ParseKey(spec.Key)

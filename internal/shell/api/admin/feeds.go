@@ -33,17 +33,9 @@ func describeFeed(f *atlas.Feed) client.Feed {
 	return client.Feed{Name: f.Name, Prefix: f.Prefix, KeepSeconds: int64(f.Keep / time.Second), MaxBytes: f.MaxBytes}
 }
 
-// NeedsFeeds refuses what needs the cluster version that has feeds and erasures.
-func (s *Handlers) NeedsFeeds() *problem.Problem {
-	if inUse := s.backend.Atlas().Format.InUse; inUse < atlas.FeedsSince {
-		return problem.Invalid.Because("that needs cluster version %d, and this cluster is at %d: finish its upgrade first", atlas.FeedsSince, inUse)
-	}
-	return nil
-}
-
 func (s *Handlers) PutFeed(x *Request) *problem.Problem {
 	var spec client.Feed
-	if p := cmp.Or(s.readSpec(x, &spec), s.NeedsFeeds()); p != nil {
+	if p := s.readSpec(x, &spec); p != nil {
 		return p
 	}
 	was := client.Feed{KeepSeconds: usualKeep, MaxBytes: usualFeedBytes}
@@ -69,8 +61,5 @@ func (s *Handlers) PutFeed(x *Request) *problem.Problem {
 }
 
 func (s *Handlers) RemoveFeed(x *Request) *problem.Problem {
-	if p := s.NeedsFeeds(); p != nil {
-		return p
-	}
 	return s.change(x, atlas.Command{RemoveFeed: x.Name()}, "remove feed", x.Name(), "there is now no feed named %s")
 }

@@ -22,9 +22,6 @@ func (s *Handlers) ListFollowUps(x *Request) *problem.Problem {
 	if p != nil {
 		return p
 	}
-	if query.Key != "" && s.backend.Atlas().Format.InUse < node.ByKeySince {
-		return problem.Invalid.Because("follow-ups can be found by key once the cluster's version is %d", node.ByKeySince)
-	}
 	found := s.backend.FollowUps(query, x.Timeout)
 	if p := problem.FromCore(found.Status, ""); p != nil {
 		return p
@@ -118,8 +115,6 @@ func (s *Handlers) DropFollowUps(x *Request) *problem.Problem {
 	switch {
 	case state < 0:
 		return problem.Invalid.Because("say which to drop, with ?state=pending, late or failed")
-	case s.backend.Atlas().Format.InUse < node.DropsSince:
-		return problem.Invalid.Because("until the cluster's version is %d, follow-ups are dropped one by one", node.DropsSince)
 	}
 	choice := node.FollowUpChoice{State: node.FollowUpState(state), For: x.Query("for")}
 	x.Act = Act{"drop " + x.Query("state") + " follow-ups", cmp.Or(choice.For, "all")}

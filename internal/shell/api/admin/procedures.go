@@ -30,7 +30,7 @@ func (s *Handlers) Deploy(x *Request) *problem.Problem {
 	compiled, err := CheckModule(name, source)
 	// The other modules may have changed since a first attempt took effect.
 	if set := s.rules.Current(); err == nil && !x.repeatsSuccess(set.Atlas) {
-		err = cmp.Or(compiled.CheckRules(), compiled.CheckVersion(set.Atlas.Format.InUse), set.CheckTargets(name, compiled))
+		err = cmp.Or(compiled.CheckRules(), set.CheckTargets(name, compiled))
 	}
 	if err != nil {
 		return problem.Invalid.Because("%v", err)

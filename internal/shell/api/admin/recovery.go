@@ -34,9 +34,6 @@ func (s *Handlers) Recover(x *Request) *problem.Problem {
 	if p != nil {
 		return p
 	}
-	if err := a.CanRecover(); err != nil {
-		return problem.Invalid.Because("%v", err)
-	}
 	if shelf := a.Shelf(id); shelf != nil && shelf.Stranded && shelf.State != atlas.Lost && shelf.Changed > since {
 		return problem.Invalid.Because("shelf %d has changed since this was asked, and may have served meanwhile; ask again if it is meant", id)
 	}
@@ -54,9 +51,6 @@ func (s *Handlers) ApproveRecovery(x *Request) *problem.Problem {
 	id, p := x.shelf()
 	if p != nil {
 		return p
-	}
-	if err := s.backend.Atlas().CanRecover(); err != nil {
-		return problem.Invalid.Because("%v", err)
 	}
 	return s.change(x, atlas.Command{Approve: id}, "approve the recovery plan", x.Name(), "plan %s is approved")
 }
@@ -81,9 +75,6 @@ func (s *Handlers) Recovery(x *Request) *problem.Problem {
 	a := s.backend.Atlas()
 	if !a.IsLost(id) {
 		return problem.NotFound.Because("this proxy knows of no recovery of shelf %d", id)
-	}
-	if err := a.CanRecover(); err != nil && a.Shelf(id).Recovering() { // the first release has begun it
-		return problem.Invalid.Because("%v", err)
 	}
 	return x.AnswerWith(describeRecovery(namer{a}, a.Shelf(id)))
 }

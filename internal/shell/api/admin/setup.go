@@ -10,7 +10,6 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
@@ -78,7 +77,7 @@ func DescribeSetup(s atlas.Setup, secrets bool) client.Setup {
 	return described
 }
 
-func CheckSetup(described *client.Setup, inUse format.Version) (s *atlas.Setup, p *problem.Problem) {
+func CheckSetup(described *client.Setup) (s *atlas.Setup, p *problem.Problem) {
 	s = &atlas.Setup{CORS: atlas.CORS{Origins: described.Origins}}
 	if slices.ContainsFunc(described.Origins, func(origin string) bool { return origin != "*" && !isOrigin(origin) }) {
 		return nil, problem.Invalid.Because("%.200q are not all origins", described.Origins)
@@ -86,8 +85,7 @@ func CheckSetup(described *client.Setup, inUse format.Version) (s *atlas.Setup, 
 	if len(described.Endpoints) > atlas.MaxEndpoints {
 		return nil, problem.Invalid.Because("a cluster has at most %d endpoints", atlas.MaxEndpoints)
 	}
-	module := func(m client.ModuleSource) (atlas.Module, *problem.Problem) { return storedModule(m, inUse) }
-	if s.Modules, p = checkEach(described.Modules, module); p != nil {
+	if s.Modules, p = checkEach(described.Modules, storedModule); p != nil {
 		return nil, p
 	}
 	if s.Tokens, p = checkEach(described.Tokens, storedToken); p != nil {
@@ -111,17 +109,13 @@ func checkEach[In, Out any](all []In, check func(In) (Out, *problem.Problem)) (c
 	return checked, nil
 }
 
-func storedModule(m client.ModuleSource, inUse format.Version) (atlas.Module, *problem.Problem) {
+func storedModule(m client.ModuleSource) (atlas.Module, *problem.Problem) {
 	module := atlas.Module{Name: m.Name, Version: max(m.Version, 1), Source: m.Source}
 	if !operations.IsName(m.Name) {
 		return module, problem.Invalid.Because("a module's name has up to 64 of A-Z a-z 0-9 _ -, unlike %.80q", m.Name)
 	}
 	// A deploy also limits the time that this takes, but a slower machine is no reason to refuse a whole backup.
-	compiled, err := procedure.Compile(module.Name, module.Source)
-	if err == nil {
-		err = compiled.CheckVersion(inUse)
-	}
-	if err != nil {
+	if _, err := procedure.Compile(module.Name, module.Source); err != nil {
 		return module, problem.Invalid.Because("%v", err)
 	}
 	return module, nil

@@ -8,7 +8,6 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/format"
 )
 
 func TestABackupWithSecretsHasThoseThatWereReplaced(t *testing.T) {
@@ -21,7 +20,7 @@ func TestABackupWithSecretsHasThoseThatWereReplaced(t *testing.T) {
 	must(t, err)
 	var sent client.Setup
 	must(t, json.Unmarshal(encoded, &sent))
-	restored, p := CheckSetup(&sent, format.Newest)
+	restored, p := CheckSetup(&sent)
 	if p != nil || !reflect.DeepEqual(restored.Endpoints, setup.Endpoints) {
 		t.Fatalf("%s is restored as %+v, with the problem %v", encoded, restored, p)
 	}

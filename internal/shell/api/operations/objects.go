@@ -241,7 +241,7 @@ func (s *Runner) planOperation(x *Request, op *object.Operation, unmet *problem.
 func (s *Runner) respell(x *Request) {
 	op, canonical := x.Op, canonicalOperation(x.Op)
 	x.plan.canonical = canonical
-	if canonical != nil && s.backend.Atlas().Format.InUse >= 2 {
+	if canonical != nil {
 		op.Canonical = canonical.Fingerprint()
 	}
 }
@@ -322,8 +322,8 @@ func (x *Request) concludeRead() *problem.Problem {
 	return nil
 }
 
-// askAgainIfMisspelled is for a receipt that has a canonical fingerprint which the request did not carry: this proxy may not have
-// heard of version 2 yet, or have only asked for the receipt. Since there is a receipt, this cannot run.
+// askAgainIfMisspelled is for a receipt that has a canonical fingerprint which the request did not carry: this proxy may have
+// only asked for the receipt. Since there is a receipt, this cannot run.
 func (s *Runner) askAgainIfMisspelled(x *Request) {
 	canonical := x.plan.canonical
 	if canonical == nil || x.Reply.Outcome.Status != object.IDReused || canonical.Size() > MaxTxnBody {
