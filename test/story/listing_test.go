@@ -264,3 +264,34 @@ func TestAPageEndsBeforeAKeyThatCannotBeRead(t *testing.T) {
 		}
 	})
 }
+
+// largePage has more keys than a page may read. They all rest on the shelf of osaka-1, wherever their names are.
+func largePage(s *story.Stage) []object.Key {
+	keys := fill(s, numbered("k/%04d", origin.MaxPageReads+200, strconv.Itoa))
+	s.Advance(time.Second)
+	return keys
+}
+
+func TestALargePageReadsNoObjectThatRests(t *testing.T) {
+	story.RunAt(t, 4, func(s *story.Stage) {
+		keys := largePage(s)
+		s.MustPut("osaka-1", keys[7], "") // leaves a stub
+		s.Advance(time.Second)
+		reads := story.Watch(s, story.All[*wire.Read])
+		page := page(s, "seoul-1", node.Query{Prefix: "k/", After: keys[2], Limit: 10_000})
+		if !slices.Equal(page.Keys, slices.Concat(keys[3:7], keys[8:])) || page.Next != "" || reads.Any() {
+			t.Errorf("the page has %d keys, goes on after %q, and took %d reads", len(page.Keys), page.Next, len(reads.Seen))
+		}
+	}, story.Pull)
+}
+
+func TestALargePageReadsWhatNoShelfHasToldOf(t *testing.T) {
+	story.RunAt(t, 4, func(s *story.Stage) {
+		keys := largePage(s)
+		story.Intercept(s, func(l story.Sent[*wire.NamesRequest]) bool { return l.Message.Through != "" })
+		page := page(s, "seoul-1", node.Query{Prefix: "k/", Limit: 10_000})
+		if read := keys[:origin.MaxPageReads]; !slices.Equal(page.Keys, read) || page.Next != read[len(read)-1] {
+			t.Errorf("the page has %d keys, and goes on after %q", len(page.Keys), page.Next)
+		}
+	}, story.Pull)
+}

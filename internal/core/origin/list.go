@@ -14,6 +14,7 @@ import (
 // A page is made in two steps. First every bucket is asked for the first names that
 // it has allocated. A key that exists all along stays allocated, wherever it moves, so it
 // cannot be missed. Then the first of all those names are read, to leave out stubs (page.go).
+// A large page spares most of those reads by a census (census.go).
 //
 // Which buckets there are depends on the regions, and this proxy may not have heard of
 // the newest. So the atlas's leader is asked for its version too.
@@ -169,7 +170,15 @@ func (l *listing) conclude() {
 		}
 	}
 	p := &reading{env: l.env, reads: l.reads, values: l.Values, deadline: l.deadline, done: l.done, next: horizon}
-	p.begin(names)
+	entries := make([]entry, len(names))
+	for i, name := range names {
+		entries[i] = entry{key: name, lacking: true}
+	}
+	if l.Values || len(names) <= l.env.Scale.Of(MaxPageReads) || l.env.View.Format.InUse < censusSince {
+		p.begin(entries)
+	} else {
+		l.takeCensus(entries, func() { p.begin(entries) })
+	}
 }
 
 // merge returns all allocated names up to the horizon, which is the first place where a

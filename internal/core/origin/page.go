@@ -12,6 +12,9 @@ import (
 // MaxPageBytes bounds the values of one page. It has room for the largest.
 const MaxPageBytes = 4 * object.MaxValueBytes
 
+// MaxPageReads bounds the reads of one page, which all leave at once.
+const MaxPageReads = 1000
+
 // Page is part of a listing.
 type Page struct {
 	Status object.Status  // Succeeded or Unavailable
@@ -22,7 +25,7 @@ type Page struct {
 	RetryAtOnce bool
 }
 
-// reading is the second step of a page. It reads every name, but lets each answer have
+// reading is the second step of a page. It reads every name that is in doubt, but lets each answer have
 // only an even share of the page's bytes. A larger value comes back as its size, and
 // is read again if it falls within the page.
 //
@@ -44,19 +47,24 @@ type entry struct {
 	value object.Value
 	// size is how large a value may be sent, and after an answer how large it is.
 	size    int
+	exists  bool
 	lacking bool // the entry is to be read
 	failed  bool // its read has failed
 }
 
-func (p *reading) begin(names []object.Key) {
-	p.entries = make([]entry, len(names))
-	for i, name := range names {
-		p.entries[i] = entry{key: name, lacking: true}
-		if p.values {
-			p.entries[i].size = MaxPageBytes / len(names)
+func (p *reading) begin(entries []entry) {
+	p.entries = entries
+	reads := p.env.Scale.Of(MaxPageReads)
+	p.endBefore(func(e entry) bool {
+		if e.lacking {
+			reads--
 		}
-	}
-	if p.values && len(names) > 0 {
+		return reads < 0
+	})
+	if p.values && len(p.entries) > 0 {
+		for i := range p.entries {
+			p.entries[i].size = MaxPageBytes / len(p.entries)
+		}
 		p.entries[0].size = object.MaxValueBytes // one read of the first is enough for the page to make progress
 	}
 	p.readLacking(p.fetchLarge)
@@ -119,6 +127,7 @@ func (p *reading) readLacking(then func()) {
 // take goes by the value's size alone, since an answer that is shared with other reads withholds nothing.
 func (e *entry) take(answer *wire.Answer) {
 	e.value = answer.Outcome.Got[0]
+	e.exists = e.value.Version != 0
 	size := len(e.value.JSON) + answer.Withheld
 	e.lacking = size > e.size
 	e.size = size
@@ -127,7 +136,7 @@ func (e *entry) take(answer *wire.Answer) {
 func (p *reading) finish() {
 	page := Page{Next: p.next}
 	for _, e := range p.entries {
-		if e.value.Version == 0 {
+		if !e.exists {
 			continue
 		}
 		page.Keys = append(page.Keys, e.key)

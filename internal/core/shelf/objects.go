@@ -136,6 +136,22 @@ func (t *Objects) Select(match func(object.Key) bool) (keys []object.Key) {
 	return keys
 }
 
+// Between lists the keys from one to another, both included, in ascending order. It unpacks nothing.
+func (t *Objects) Between(first, last object.Key) (keys []object.Key) {
+	for _, u := range t.ring {
+		if first <= u.Key && u.Key <= last {
+			keys = append(keys, u.Key)
+		}
+	}
+	for _, p := range t.packed.pagesBetween(first, last) {
+		for _, o := range p.objects[p.before(first):p.before(last+"\x00")] {
+			keys = append(keys, clone(o.key()))
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
 // clone is for a key that is part of a longer string, all of which its keeper would otherwise keep alive.
 func clone(key object.Key) object.Key { return object.Key(strings.Clone(string(key))) }
 

@@ -79,6 +79,13 @@ func (s *packedSet) pageFor(key object.Key) int {
 	return sort.Search(len(s.pages)-1, func(i int) bool { return s.pages[i+1].first > key })
 }
 
+func (s *packedSet) pagesBetween(first, last object.Key) []page {
+	if s.count == 0 || last < first {
+		return nil
+	}
+	return s.pages[s.pageFor(first) : s.pageFor(last)+1]
+}
+
 // find tells where a key is. The slot is -1 if it is not here.
 func (s *packedSet) find(key object.Key) (at, slot int) {
 	if s.count == 0 {

@@ -91,7 +91,7 @@ func (s *Server) list(x *exchange) *problem.Problem {
 func parseQuery(x *exchange) (node.Query, *problem.Problem) {
 	q := node.Query{Prefix: x.Query("prefix"), After: object.Key(x.Query("after"))}
 	var badLimit, badValues error
-	q.Limit, badLimit = strconv.Atoi(cmp.Or(x.Query("limit"), strconv.Itoa(operations.MaxPage)))
+	q.Limit, badLimit = strconv.Atoi(cmp.Or(x.Query("limit"), strconv.Itoa(operations.UsualPage)))
 	q.Values, badValues = strconv.ParseBool(cmp.Or(x.Query("values"), "false"))
 	switch {
 	case badLimit != nil || q.Limit < 1 || q.Limit > operations.MaxPage:

@@ -231,7 +231,7 @@ paths:
       parameters:
         - {name: prefix, in: query, allowEmptyValue: true, schema: {type: string}}
         - {name: after, in: query, allowEmptyValue: true, description: The last page's next., schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: limit, in: query, description: A page with values has at most 1000., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - name: values
           in: query
           description: Add `objects`. The page then ends before its values pass 1 MiB, so ask for fewer keys if they are large.

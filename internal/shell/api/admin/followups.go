@@ -50,8 +50,8 @@ func parseFollowUpQuery(x *Request) (q node.FollowUpQuery, p *problem.Problem) {
 	switch {
 	case state < 0:
 		return q, problem.Invalid.Because("state is pending, late or failed")
-	case err != nil || limit < 0 || limit > operations.MaxPage:
-		return q, problem.Invalid.Because("limit is a number from 0 to %d", operations.MaxPage)
+	case err != nil || limit < 0 || limit > operations.UsualPage:
+		return q, problem.Invalid.Because("limit is a number from 0 to %d", operations.UsualPage)
 	}
 	q = node.FollowUpQuery{State: node.FollowUpState(state), Limit: limit}
 	if key := x.Query("key"); key != "" {

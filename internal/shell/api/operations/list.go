@@ -9,8 +9,12 @@ import (
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
-// MaxPage is the most keys in a page of a listing, and the default.
-const MaxPage = 1000
+const (
+	// UsualPage is how many keys a page of a listing has, unless its client asks for another number.
+	UsualPage = 1000
+	// MaxPage is the most.
+	MaxPage = 10_000
+)
 
 func (s *Runner) List(x *Request, query node.Query) (node.Page, *problem.Problem) {
 	if !x.Covers(query.Prefix) {
