@@ -14,7 +14,7 @@ func newTransport(config *tls.Config) *http.Transport {
 		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 		DialTLSContext:      whileWanted(secure.DialContext),
 		TLSClientConfig:     config,
-		MaxIdleConnsPerHost: 256,
+		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     30 * time.Second, // a firewall may forget one, and each would then cost an attempt
 		DisableCompression:  true,
 	}

@@ -29,7 +29,7 @@ I had taken low priority to be enough. `hot-block` ran on ten real proxies of a 
 | 4,096 | 173 and 150, against 117 and 112 | 482 and 442, against 358 and 339 | 147 and 142 |
 
 Priority orders a holder's queue, but thousands of rows that wait, are refused and return still take the proxies' time. A lower limit would be wrong for some other cluster.
-So the import has [a window](../internal/cli/importer/window.go), which halves when its rows begin to take longer. That was measured only where import, load and six proxies shared three cores, in one run each:
+So the import has [a window](../internal/cli/bulk/window.go), which halves when its rows begin to take longer. That was measured only where import, load and six proxies shared three cores, in one run each:
 
 | | Checkouts' p50 and p99, ms | Refused | Rows in 14 s |
 |---|---|---|---|

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/archive"
+	"github.com/halden-market/fletch/internal/cli/bulk"
 	"github.com/halden-market/fletch/internal/cli/undo"
 )
 
@@ -26,22 +28,25 @@ First it waits, for up to half an hour, until the follow-ups that would read or 
 If one of those has failed, it erases nothing.
 The rest takes as long as receipts are kept, and a minute or two more. That goes on if this command is stopped.
 With --wait, it then has the proxies restart one at a time, since only that rids their memory of the values.
-Backups, and whatever a consumer has copied, still have the values. See docs/erasure.md.`,
+With --archive and --table, it erases the keys' rows in an archive too.
+Backups, and whatever a consumer has copied, still have the values.`,
 		Example: "  fletch erase customer/77 cart/77@osaka --wait", Args: cobra.MinimumNArgs(1),
 	}
 	wait := cmd.Flags().Bool("wait", false, "end only once the values are gone from all disks and memory, and fail if a proxy is absent")
 	// This spares a rolling restart, of about 7 s for each proxy. It is off because the values then stay in memory.
 	// Turn it on for all but the last of several erasures in a row. See journal/bugs/bug-1300-erased-values-stay-in-memory.md.
 	noRestart := cmd.Flags().Bool("no-restart", false, "with --wait, restart no proxy, so that a dump of its memory may still have the values")
+	var inArchive archive.Place
+	addArchiveFlags(cmd, &inArchive, "archive")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, keys []string) error {
 		keys, calls := slices.Compact(slices.Sorted(slices.Values(keys))), newCallWait(out)
 		if err := awaitCalls(ctx, c, calls, keys); err != nil {
 			return err
 		}
-		done, err := eraseAll(ctx, c, calls, keys)
+		done, err := eraseWithRows(ctx, c, inArchive, calls, keys)
 		if err == nil && *wait {
 			return awaitErasures(ctx, c, out, done, !*noRestart)
-		} else if err != nil && len(done.Erasures)+len(done.Deleted) == 0 {
+		} else if err != nil && len(done.Erasures)+len(done.Deleted)+len(done.Rows) == 0 {
 			return err
 		}
 		return cmp.Or(err, out.line(done, "%s", done.describe(len(keys))))
@@ -55,6 +60,8 @@ type erased struct {
 	// AbsentKeys had no value to delete. Each may be mistyped, or may have had values before.
 	Deleted    []string `json:"deleted"`
 	AbsentKeys []string `json:"absent_keys"`
+	// Rows had values in the archive.
+	Rows []string `json:"archived_keys,omitempty"`
 }
 
 func (e *erased) describe(keys int) string {
@@ -62,8 +69,13 @@ func (e *erased) describe(keys int) string {
 	for _, key := range e.Deleted {
 		lines = append(lines, key+" is deleted")
 	}
+	for _, key := range e.Rows {
+		lines = append(lines, key+" is erased in the archive")
+	}
 	for _, key := range e.AbsentKeys {
-		lines = append(lines, wasAbsent(key))
+		if !slices.Contains(e.Rows, key) {
+			lines = append(lines, wasAbsent(key))
+		}
 	}
 	which := "these keys"
 	if len(e.Erasures) < keys {
@@ -72,9 +84,48 @@ func (e *erased) describe(keys int) string {
 	return strings.Join(append(lines, "any values that "+which+" have had will be gone in some minutes"), "\n")
 }
 
+// eraseWithRows is eraseAll, and erases the keys in an archive too.
+func eraseWithRows(ctx context.Context, c *client.Client, place archive.Place, calls undo.CallWait, keys []string) (*erased, error) {
+	if place.URL == "" {
+		if err := refuseMarkers(ctx, c, keys); err != nil {
+			return &erased{}, err
+		}
+		return eraseAll(ctx, c, calls, keys)
+	}
+	job := &archive.Job{Engine: bulk.New(c, bulk.Limits{Parallel: 1})}
+	if err := job.Open(ctx, place); err != nil {
+		return &erased{}, fmt.Errorf("nothing is erased: %w", err)
+	}
+	defer job.Close()
+	before, err := job.Erase(ctx, keys)
+	if err != nil {
+		return &erased{Rows: before}, err
+	}
+	done, failed := eraseAll(ctx, c, calls, keys)
+	after, err := job.Erase(ctx, keys)
+	done.Rows = slices.Compact(slices.Sorted(slices.Values(append(before, after...))))
+	return done, cmp.Or(failed, err)
+}
+
+// refuseMarkers keeps an erasure from passing for whole while the value is in some archive.
+func refuseMarkers(ctx context.Context, c *client.Client, keys []string) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(8)
+	for _, key := range keys {
+		all.Go(func() error {
+			o, err := c.Get(ctx, key)
+			if string(o.Value) == archive.DefaultMarker {
+				return hinted(fmt.Errorf("nothing is erased: the value of %s is in an archive", key), "name that with --archive and --table. If there is none, `fletch delete` the key first")
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
 // eraseAll goes on after one key's failure, and names every key that has failed.
 func eraseAll(ctx context.Context, c *client.Client, calls undo.CallWait, keys []string) (*erased, error) {
-	done := &erased{[]client.Erasure{}, []string{}, []string{}}
+	done := &erased{Erasures: []client.Erasure{}, Deleted: []string{}, AbsentKeys: []string{}}
 	atOnce, err := undo.ErasuresAtOnce(ctx, c, len(keys))
 	if err != nil {
 		return done, err

@@ -39,11 +39,9 @@ is {"key": ..., "value": ...}. The cells of CSV are text, unless --type says oth
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		im.Path = args[0]
-		switch err := cmp.Or(im.Check(), place.Local("--progress-file", im.StateFile), place.Existing("the file", im.Path)); {
+		switch err := cmp.Or(im.Source.Check(), place.Local("--progress-file", im.StateFile), place.Existing("the file", im.Path), im.Limits.Check()); {
 		case err != nil:
 			return err
-		case im.Parallel < 1 || im.Parallel > 4096 || im.Rate < 0:
-			return errors.New("--parallel is from 1 to 4096, and --rate is not negative")
 		case *prints:
 			return printRows(cmd, im)
 		}

@@ -3,55 +3,15 @@
 package e2e
 
 import (
-	"fmt"
-	"os"
 	"os/exec"
-	"os/user"
-	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/cli/follow"
 )
-
-// postgres starts a server that has only a socket in a folder of its own, and returns its URL.
-func postgres(t *testing.T) string {
-	programs, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
-	if len(programs) == 0 {
-		t.Fatal("this needs Debian's postgresql")
-	}
-	dir, err := os.MkdirTemp("", "fletch-postgres")
-	check(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	as := &syscall.SysProcAttr{}
-	if os.Geteuid() == 0 { // which PostgreSQL refuses to be
-		nobody, err := user.Lookup("nobody")
-		check(t, err)
-		id, _ := strconv.Atoi(nobody.Uid)
-		as.Credential = &syscall.Credential{Uid: uint32(id), Gid: uint32(id)}
-		check(t, os.Chown(dir, id, id))
-	}
-	command := func(program string, args ...string) *exec.Cmd {
-		cmd := exec.Command(filepath.Join(programs[0], program), args...)
-		cmd.Dir, cmd.SysProcAttr = dir, as
-		return cmd
-	}
-	if output, err := command("initdb", "--pgdata=data", "--no-sync", "--locale=C", "--encoding=UTF8", "--username=fletch", "--auth=trust").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	server := command("postgres", "-D", "data", "-k", dir, "-c", "listen_addresses=")
-	check(t, server.Start())
-	t.Cleanup(func() {
-		_ = server.Process.Signal(syscall.SIGQUIT)
-		_ = server.Wait()
-	})
-	eventually(t, func() error { return command("pg_isready", "-h", dir, "-U", "fletch").Run() })
-	return fmt.Sprintf("postgres:///postgres?host=%s&user=fletch", dir)
-}
 
 func TestATableEqualsABackupAfterARoughDay(t *testing.T) {
 	t.Parallel()

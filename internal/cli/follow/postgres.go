@@ -1,20 +1,17 @@
 package follow
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"regexp"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/postgres"
 )
 
 // Table is a Destination that keeps a table in PostgreSQL equal to the feed's objects. Three more are named after it:
@@ -44,41 +41,20 @@ type Table struct {
 	forgot     time.Time
 }
 
-// A name leaves room for the longest suffix within PostgreSQL's 63 bytes.
-var tableName = regexp.MustCompile(`^([a-z_][a-z0-9_]{0,62}\.)?[a-z_][a-z0-9_]{0,49}$`)
-
-var mayHavePassword = regexp.MustCompile(`(?is)//.*:.*@|password`)
-
 // ToPostgres connects when it is first used. Source is as for ToPipe, and keep is the feed's.
 func ToPostgres(url, table, source string, keep time.Duration) (*Table, error) {
-	if !tableName.MatchString(table) {
-		return nil, fmt.Errorf("a table's name has up to 50 of a-z 0-9 _, perhaps after a schema and a dot, unlike %q", table)
-	}
-	config, err := pgx.ParseConfig(url)
-	if err != nil && mayHavePassword.MatchString(url) { // pgx hides only one that is well formed, and before the host
-		return nil, errors.New("PostgreSQL's URL cannot be used, and is not shown since it has a password. Percent-encode that, or put it in $PGPASSWORD to see what is wrong")
-	} else if err != nil {
+	if err := postgres.CheckName(table); err != nil {
 		return nil, err
 	}
-	config.RuntimeParams["client_encoding"] = "UTF8"                    // or the server would take our bytes for its own encoding
-	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement { // a pooler gives each transaction any session, which lacks named statements or has them already
-		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	config, err := postgres.Config(url)
+	if err != nil {
+		return nil, err
 	}
-	if config.ValidateConnect == nil { // a standby is passed over for the URL's next host
-		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
-	}
-	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, time.Minute)
 	return &Table{Patience: time.Minute, config: config, name: table, source: source, forgetAfter: 2*keep + time.Hour}, nil
 }
 
-var tableInSQL = regexp.MustCompile(`\bT(_[a-z]+)?\b`)
-
 // sql puts the tables' names into a statement.
-func (t *Table) sql(statement string) string {
-	return tableInSQL.ReplaceAllStringFunc(statement, func(name string) string {
-		return pgx.Identifier(strings.Split(t.name+name[1:], ".")).Sanitize()
-	})
-}
+func (t *Table) sql(statement string) string { return postgres.Named(t.name, statement) }
 
 const (
 	moveCursor = `UPDATE T_cursor SET cursor = $2, counted_at = $2, in_snapshot = $3, caught_up_at = CASE WHEN $4 THEN now() - $5::interval ELSE caught_up_at END WHERE cursor = $1`
@@ -180,18 +156,12 @@ func (t *Table) transact(ctx context.Context, do func(context.Context, pgx.Tx) e
 // refusal marks an error of the follower's own, which no new connection cures.
 type refusal struct{ error }
 
-// judge marks the errors that a new connection may cure: those of the network, and of the classes
-// connection exception, transaction rollback, insufficient resources and operator intervention.
-// A server that has become read-only is one that a failover has left behind.
+// judge marks the errors that a new connection may cure.
 func (t *Table) judge(err error) error {
-	const readOnly, idleTooLong, lockTimeout = "25006", "25P03", "55P03"
 	if _, final := errors.AsType[refusal](err); final {
 		return err
 	}
-	said, byServer := errors.AsType[*pgconn.PgError](err)
-	err = fmt.Errorf("PostgreSQL: %w", err)
-	if !byServer || slices.Contains([]string{readOnly, idleTooLong, lockTimeout}, said.Code) ||
-		slices.Contains([]string{"08", "40", "53", "57"}, said.Code[:2]) {
+	if err = fmt.Errorf("PostgreSQL: %w", err); postgres.Passes(err) {
 		return Passing{err}
 	}
 	return err

@@ -6,15 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
-
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/bulk"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 )
 
@@ -24,18 +21,17 @@ type Import struct {
 	Source
 	// Replace overwrites the objects that have other values. SkipBad goes on although rows are bad. DryRun only reads.
 	Replace, SkipBad, DryRun bool
-	// Parallel bounds the rows under way, and Rate, unless it is 0, the rows a second.
-	Parallel, Rate int
+	bulk.Limits
 	// StateFile has how far an import that was interrupted has come.
 	StateFile string
 	// Report is told of each row that is bad or left out, and Progress of how many are done. Calls do not overlap.
 	Report   func(Row)
 	Progress func(done, total int)
 
-	mu    sync.Mutex
-	state *state
-	total int
-	link  *link
+	mu     sync.Mutex
+	state  *state
+	total  int
+	engine *bulk.Engine
 }
 
 // Counts says what has become of the rows, or would.
@@ -56,7 +52,7 @@ var errChanged = errors.New("the file has changed since it was checked, or canno
 // Run checks the file, and then writes it. Its counts include those of the runs that it goes on from.
 func (im *Import) Run(ctx context.Context) (Counts, error) {
 	if im.StateFile != "" && !im.DryRun {
-		unlock, err := lockState(im.StateFile)
+		unlock, err := bulk.Lock("import", im.StateFile)
 		if err != nil {
 			return Counts{}, err
 		}
@@ -76,6 +72,7 @@ func (im *Import) Run(ctx context.Context) (Counts, error) {
 }
 
 func (im *Import) run(ctx context.Context) (_ Counts, err error) {
+	im.engine = bulk.New(im.Cluster, im.Limits)
 	rows := &survey{cluster: im.Cluster}
 	if err := im.Each(func(row Row) error { return rows.add(ctx, row, im.Report) }); err != nil {
 		return Counts{}, err
@@ -85,7 +82,7 @@ func (im *Import) run(ctx context.Context) (_ Counts, err error) {
 	}
 	im.total, im.state = len(rows.sums), &state{}
 	if !im.DryRun {
-		if im.state, err = resume(ctx, im.Cluster, im.StateFile, fmt.Sprintf("%x %v", rows.digest.Sum64(), im.Replace)); err != nil {
+		if im.state, err = resume(ctx, im.engine, im.StateFile, fmt.Sprintf("%x %v", rows.digest.Sum64(), im.Replace)); err != nil {
 			return Counts{}, err
 		}
 	}
@@ -117,36 +114,23 @@ func (im *Import) sendAndSave(ctx context.Context, rows *survey) error {
 }
 
 func (im *Import) send(ctx context.Context, rows *survey) error {
-	pace := rate.NewLimiter(rate.Inf, 1)
-	if im.Rate > 0 {
-		pace = rate.NewLimiter(rate.Limit(im.Rate), im.Rate/100+1)
-	}
-	writers, ctx := errgroup.WithContext(ctx)
-	underWay := newWindow(im.Parallel)
-	im.link = newLink(im.Parallel)
 	count, earlier := 0, state{Reached: im.state.Reached, Unfinished: slices.Clone(im.state.Unfinished)}
-	err := im.Each(func(row Row) error {
-		if row.Problem != nil || rows.refusals[region(row.Key)] != nil {
-			return nil
-		}
-		count++
-		if !rows.has(count, row) {
-			return errChanged
-		}
-		if earlier.ended(count) {
-			return nil
-		}
-		number, leave := count, underWay.enter()
-		writers.Go(func() error {
-			began := time.Now()
-			defer func() { leave(time.Since(began)) }()
-			return im.importRow(ctx, number, row)
+	err := im.engine.Run(ctx, func(_ context.Context, start bulk.Start) error {
+		return im.Each(func(row Row) error {
+			if row.Problem != nil || rows.refusals[region(row.Key)] != nil {
+				return nil
+			}
+			count++
+			if !rows.has(count, row) {
+				return errChanged
+			}
+			if earlier.ended(count) {
+				return nil
+			}
+			number := count
+			return start(func(ctx context.Context) error { return im.importRow(ctx, number, row) })
 		})
-		return pace.Wait(ctx)
 	})
-	if failed := writers.Wait(); failed != nil {
-		return failed
-	}
 	if err == nil && count != im.total {
 		return errChanged
 	}
@@ -177,7 +161,7 @@ func (im *Import) write(ctx context.Context, row Row) (result, error) {
 			return result{Counts{Created: 1}, witness{row.Key, version}}, err
 		}
 	}
-	existing, err := across(ctx, im.link, func() (client.Object, error) { return im.Cluster.Get(ctx, row.Key) })
+	existing, err := im.engine.Get(ctx, row.Key)
 	done := result{witness: witness{row.Key, existing.Version}}
 	switch {
 	case err != nil:
@@ -199,33 +183,10 @@ func (im *Import) write(ctx context.Context, row Row) (result, error) {
 	return done, err
 }
 
-func (im *Import) put(ctx context.Context, row Row, options ...client.Option) (uint64, error) {
-	options = append(options, client.WithPriority(client.Low))
-	inDoubt := false
-	return across(ctx, im.link, func() (uint64, error) {
-		version, err := im.Cluster.Put(ctx, row.Key, json.RawMessage(row.Value), options...)
-		switch e, _ := errors.AsType[*client.Error](err); {
-		case client.OutcomeOf(err) == client.Unknown:
-			inDoubt, options = true, append(options, client.WithID(e.ID))
-		case client.OutcomeOf(err) == client.Refused && inDoubt:
-			e.Outcome = client.Unknown
-		}
-		return version, err
-	})
-}
-
-// whenThereIsRoom repeats a request for as long as the cluster refuses it in favour of others.
-func whenThereIsRoom[T any](ctx context.Context, request func() (T, error)) (T, error) {
-	for {
-		answer, err := request()
-		e, failed := errors.AsType[*client.Error](err)
-		if !failed || e.Outcome != client.Refused || e.Status != http.StatusTooManyRequests || e.Code == "out_of_memory" {
-			return answer, err
-		}
-		select {
-		case <-ctx.Done():
-			return answer, err
-		case <-time.After(max(e.RetryAfter, time.Second)):
-		}
-	}
+func (im *Import) put(ctx context.Context, row Row, conditions ...client.Option) (version uint64, err error) {
+	err = im.engine.Write(ctx, bulk.Write{Send: func(options ...client.Option) (err error) {
+		version, err = im.Cluster.Put(ctx, row.Key, json.RawMessage(row.Value), append(options, conditions...)...)
+		return err
+	}})
+	return version, err
 }

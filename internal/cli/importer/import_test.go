@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/bulk"
 )
 
 func TestAnImportThatIsInterruptedAmidRefusalsSaysSo(t *testing.T) {
@@ -34,7 +35,7 @@ func TestAnImportThatIsInterruptedAmidRefusalsSaysSo(t *testing.T) {
 	if err := errors.Join(err, os.WriteFile(path, []byte(`{"key":"a","value":1}`), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	im := &Import{Cluster: cluster, Source: Source{Path: path, Format: "jsonl"}, Parallel: 1, StateFile: path + ".progress"}
+	im := &Import{Cluster: cluster, Source: Source{Path: path, Format: "jsonl"}, Limits: bulk.Limits{Parallel: 1}, StateFile: path + ".progress"}
 	if _, err := im.Run(ctx); err == nil || err.Error() != "the import was interrupted: a signal" {
 		t.Errorf("it ends with %v", err)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/bulk"
 )
 
 // sharedLink takes some time for each write, and shares itself among all that are under way.
@@ -59,7 +60,7 @@ func importOver(t *testing.T, rows int, each time.Duration) (Counts, error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	im := &Import{Cluster: cluster, Source: Source{Path: path, Format: "jsonl"}, Parallel: 1024, StateFile: path + ".progress", Progress: func(int, int) {}}
+	im := &Import{Cluster: cluster, Source: Source{Path: path, Format: "jsonl"}, Limits: bulk.Limits{Parallel: 1024}, StateFile: path + ".progress", Progress: func(int, int) {}}
 	return im.Run(t.Context())
 }
 

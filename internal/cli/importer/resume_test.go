@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/bulk"
 	"github.com/halden-market/fletch/internal/shell/statefile"
 )
 
@@ -38,7 +39,7 @@ func importsTo(t *testing.T, table string, take func(key, value string) bool) fu
 		t.Fatal(err)
 	}
 	return func() *Import {
-		return &Import{Cluster: cluster, Source: Source{Path: file, Key: "{id}"}, Parallel: 1, StateFile: file + ".progress", Progress: func(int, int) {}}
+		return &Import{Cluster: cluster, Source: Source{Path: file, Key: "{id}"}, Limits: bulk.Limits{Parallel: 1}, StateFile: file + ".progress", Progress: func(int, int) {}}
 	}
 }
 

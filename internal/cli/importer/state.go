@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/cli/bulk"
 	"github.com/halden-market/fletch/internal/shell/statefile"
 )
 
@@ -38,7 +39,7 @@ type result struct {
 	witness
 }
 
-func resume(ctx context.Context, c *client.Client, path, job string) (*state, error) {
+func resume(ctx context.Context, engine *bulk.Engine, path, job string) (*state, error) {
 	s := &state{Job: job, path: path}
 	if err := statefile.ReadNamed(path, "job", s); err != nil {
 		return nil, err
@@ -47,9 +48,9 @@ func resume(ctx context.Context, c *client.Client, path, job string) (*state, er
 		return nil, fmt.Errorf("%s is from an import of other rows, or with other flags: delete it to start from the first row", path)
 	}
 	s.Reached = max(s.Reached, s.Done) // 4fe11fcb saved only Done
-	cluster, err := whenThereIsRoom(ctx, func() (string, error) { return c.ClusterID(ctx) })
+	cluster, err := engine.ClusterID(ctx)
 	if err == nil && s.Reached > 0 {
-		err = s.checkCluster(ctx, c, cluster)
+		err = s.checkCluster(ctx, engine.Cluster, cluster)
 	}
 	if err != nil {
 		return nil, err

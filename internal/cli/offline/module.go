@@ -55,6 +55,9 @@ func FromLibrary(name string) (*Module, error) {
 	return compile(name, string(source), "")
 }
 
+// FromSource returns a module that a cluster has.
+func FromSource(name, source string) (*Module, error) { return compile(name, source, "") }
+
 func compile(name, source, path string) (*Module, error) {
 	compiled, err := admin.CheckModule(name, source)
 	if err != nil {

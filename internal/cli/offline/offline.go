@@ -27,6 +27,8 @@ import (
 type Cluster struct {
 	// Now is the time. Changing it runs no follow-up.
 	Now object.Millis
+	// Lookup, if it is set, gives the objects that have not been written here.
+	Lookup func(object.Key) *object.Object
 
 	modules  map[string]*Module
 	objects  map[object.Key]*object.Object // a deleted one keeps its version
@@ -71,6 +73,9 @@ func (c *Cluster) Get(key object.Key) object.Value {
 
 // Object implements procedure.Shelf, for a shelf that has every key.
 func (c *Cluster) Object(key object.Key) *object.Object {
+	if c.objects[key] == nil && c.Lookup != nil {
+		return c.Lookup(key)
+	}
 	return cmp.Or(c.objects[key], &object.Object{Key: key})
 }
 

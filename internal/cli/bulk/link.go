@@ -1,4 +1,4 @@
-package importer
+package bulk
 
 import (
 	"context"
@@ -50,19 +50,6 @@ func (l *link) enter() (leave func(error) (again bool)) {
 		l.room.Signal()
 		return late && !alone
 	}
-}
-
-// across is whenThereIsRoom, and also repeats a request that others may have crowded off the link.
-func across[T any](ctx context.Context, l *link, request func() (T, error)) (T, error) {
-	return whenThereIsRoom(ctx, func() (T, error) {
-		for {
-			leave := l.enter()
-			answer, err := request()
-			if again := leave(err); !again || ctx.Err() != nil {
-				return answer, err
-			}
-		}
-	})
 }
 
 // timedOut reports whether a request, or its answer, did not arrive in time.

@@ -1,4 +1,4 @@
-package importer
+package bulk
 
 import (
 	"errors"
@@ -8,15 +8,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lockState keeps other imports from a state's file. That is replaced at each save, so the lock is on one beside it.
-func lockState(path string) (unlock func(), _ error) {
+// Lock keeps other runs of a command from its file of progress. That may be replaced at each save, so the lock is on one beside it.
+func Lock(command, path string) (unlock func(), _ error) {
 	file, err := os.OpenFile(path+".lock", os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) || err == nil && !hasItsName(file) {
-		err = fmt.Errorf("another import is using %s: let that end, or name another --progress-file", path)
+		err = fmt.Errorf("another %s is using %s: let that end, or name another --progress-file", command, path)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

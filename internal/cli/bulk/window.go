@@ -1,4 +1,4 @@
-package importer
+package bulk
 
 import (
 	"slices"
@@ -9,17 +9,17 @@ import (
 // leastWindow is where a window starts, and the least that it shrinks to.
 const leastWindow = 64
 
-// window bounds the rows under way, so that they use the cluster's spare time and stand in no queue.
+// window bounds the tasks under way, so that they use the cluster's spare time and stand in no queue.
 //
-// Low priority only decides who goes first at a holder. Thousands of waiting rows would still fill a proxy's rounds, and get
-// shoppers' reads refused. So after each window's worth of rows their median time is compared with the best such median.
+// Low priority only decides who goes first at a holder. Thousands of waiting tasks would still fill a proxy's rounds, and get
+// shoppers' reads refused. So after each window's worth of tasks their median time is compared with the best such median.
 // The window doubles if that is about the same, and halves if it is a quarter longer.
 type window struct {
 	mu           sync.Mutex
 	room         sync.Cond
 	size, most   int
 	flying       int
-	round, begun int             // the number of this round, and the rows that have begun in it
+	round, begun int             // the number of this round, and the tasks that have begun in it
 	times        []time.Duration // of the first of those, as many as the size
 	best         time.Duration
 }
@@ -30,7 +30,7 @@ func newWindow(most int) *window {
 	return w
 }
 
-// enter waits for room for a row. Its caller then tells how long the row took.
+// enter waits for room for a task. Its caller then tells how long the task took.
 func (w *window) enter() (leave func(took time.Duration)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -60,7 +60,7 @@ func (w *window) note(took time.Duration) {
 	median := w.times[w.size/2]
 	w.times, w.begun = w.times[:0], 0
 	w.round++
-	if median < w.best || w.size <= leastWindow { // the file may have gone on to the keys of a farther region
+	if median < w.best || w.size <= leastWindow { // the job may have gone on to the keys of a farther region
 		w.best = median
 	}
 	if median > w.best*5/4 {
