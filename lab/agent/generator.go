@@ -38,7 +38,7 @@ type Plan struct {
 	// Share has the proxies whose shoppers it plays, and WatcherShare those whose watchers. Either may have none.
 	Share, WatcherShare workload.Share
 	Directory           load.Directory
-	NoDelays            bool
+	NoDelays, HTTP2     bool
 	Rules               load.Rules
 	// IssuerKey, if set, is an issuer.Key as JSON, with which to sign each shopper a token.
 	IssuerKey []byte
@@ -134,7 +134,7 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 		return nil, errors.Join(err, w.history.Close())
 	}
 	w.client = rest.New(plan.Bundle.AdminToken, trust, w.limit)
-	w.client.Direct = w.layout.Direct
+	w.client.Direct, w.client.HTTP2 = w.layout.Direct, plan.HTTP2
 	// Some connections are always idle at the wrong proxy.
 	w.driver = load.New(load.Config{
 		System: w.client, Shoppers: w.shoppers, Directory: plan.Directory,

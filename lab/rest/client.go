@@ -31,6 +31,8 @@ type Client struct {
 	Tokens Tokens
 	// Direct, if set before the first attempt, asks proxies to name holders.
 	Direct bool
+	// HTTP2, likewise, has shoppers share connections, as they would behind a balancer. The lab's own work does not.
+	HTTP2 bool
 
 	token string
 	tls   *tls.Config
@@ -56,6 +58,9 @@ func (c *Client) Attempt(url string, op *workload.Op) load.Reply {
 // back, so that costs the connection.
 func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, overdue bool, sending func(queued time.Duration)) load.Reply {
 	p := c.pool(url)
+	if c.HTTP2 && op.Kind != workload.Create && op.Kind != workload.Audit && op.Kind != workload.FollowUp {
+		return c.attemptOnTrunk(ctx, p, op, sending)
+	}
 	line := &p.usual
 	switch {
 	case overdue:
@@ -70,29 +75,59 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 	sending(conn.queued)
 	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
-	write, parse := appendRequest, parseReply
-	if op.Kind == workload.FollowUp {
-		write, parse = appendInquiry, parseOutcome
-	}
-	conn.request = write(conn.request[:0], p.host, c.tokenOf(op), op.AsSent(&op.Operation))
-	if c.Direct {
-		conn.request = addHeader(conn.request, "Fletch-Direct: 1\r\n")
-	}
-	conn.request = c.clock.date(conn.request)
+	conn.request = c.write(conn.request[:0], p.host, op)
 	if err := conn.exchange(ctx, response); err != nil {
 		p.broke(conn)
 		return failure(object.TimedOut, err)
 	}
-	if response.StatusCode() == fasthttp.StatusOK && op.Kind != workload.FollowUp {
-		c.clock.learn(response.Header.Peek("Fletch-Time"), conn.used)
-	}
+	sent := conn.used
 	p.put(conn, response.ConnectionClose() || ctx.Err() != nil)
+	return c.read(p.host, op, sent, response)
+}
+
+func (c *Client) attemptOnTrunk(ctx context.Context, p *pool, op *workload.Op, sending func(queued time.Duration)) load.Reply {
+	t, err := p.reserveStream(ctx)
+	if err != nil {
+		return failure(object.Unavailable, err)
+	}
+	sending(0)
+	var scratch [1024]byte
+	sent := time.Now()
+	s, err := t.exchange(ctx, c.write(scratch[:0], p.host, op))
+	if errors.Is(err, errNotTaken) {
+		return failure(object.Unavailable, err)
+	} else if err != nil {
+		return failure(object.TimedOut, err)
+	}
+	defer s.release()
+	return c.read(p.host, op, sent, &s.response)
+}
+
+func (c *Client) write(request []byte, host string, op *workload.Op) []byte {
+	if op.Kind == workload.FollowUp {
+		request = appendInquiry(request, host, c.tokenOf(op), op.AsSent(&op.Operation))
+	} else {
+		request = appendRequest(request, host, c.tokenOf(op), op.AsSent(&op.Operation))
+	}
+	if c.Direct {
+		request = addHeader(request, "Fletch-Direct: 1\r\n")
+	}
+	return c.clock.date(request)
+}
+
+func (c *Client) read(host string, op *workload.Op, sent time.Time, response *fasthttp.Response) load.Reply {
+	parse := parseReply
+	if op.Kind == workload.FollowUp {
+		parse = parseOutcome
+	} else if response.StatusCode() == fasthttp.StatusOK {
+		c.clock.learn(response.Header.Peek("Fletch-Time"), sent)
+	}
 	reply, err := parse(&op.Operation, response)
 	if err == nil {
 		err = op.Complete(&reply.Outcome)
 	}
 	if err != nil {
-		text := fmt.Sprintf("%s answered %s with %d %.300q: %v", url, op.Keys[0], response.StatusCode(), response.Body(), err)
+		text := fmt.Sprintf("%s answered %s with %d %.300q: %v", host, op.Keys[0], response.StatusCode(), response.Body(), err)
 		c.garbled.CompareAndSwap(nil, &text)
 		return failure(object.TimedOut, err)
 	}
@@ -122,6 +157,9 @@ func (c *Client) Garbled() error {
 // Warm makes sure of n connections to a proxy, each of which has been used.
 func (c *Client) Warm(url string, n int) error {
 	p := c.pool(url)
+	if c.HTTP2 {
+		return p.warmTrunks(n)
+	}
 	conns := make([]*conn, n)
 	var all errgroup.Group
 	p.mu.Lock()
@@ -147,6 +185,7 @@ func (c *Client) Warm(url string, n int) error {
 func (c *Client) Close() {
 	c.pools.Range(func(_, p any) bool {
 		p.(*pool).drain()
+		p.(*pool).trunks.close()
 		return true
 	})
 }

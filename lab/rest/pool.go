@@ -70,6 +70,8 @@ type pool struct {
 	host   string
 	tls    *tls.Config // nil for plain HTTP
 
+	trunks trunks
+
 	mu    sync.Mutex
 	idle  []*conn // the most recently used last
 	dials int     // at once, in each line
@@ -221,14 +223,18 @@ func (p *pool) passTurn(l *line) {
 	}
 }
 
-// getUsed shows the token on a connection, since a proxy soon closes one that has
+// greeting shows the token on a connection, since a proxy soon closes one that has
 // not. It asks for a bad key, which costs the cluster nothing.
+func (p *pool) greeting(b []byte) []byte {
+	return appendRequest(b, p.host, p.client.token, &object.Operation{Keys: []object.Key{"!"}})
+}
+
 func (p *pool) getUsed() (*conn, error) {
 	c, err := p.get(context.Background(), &p.usual)
 	if err != nil {
 		return nil, err
 	}
-	c.request = appendRequest(c.request[:0], p.host, p.client.token, &object.Operation{Keys: []object.Key{"!"}})
+	c.request = p.greeting(c.request[:0])
 	if err := c.exchange(context.Background(), new(fasthttp.Response)); err != nil {
 		p.close(c)
 		return nil, err
@@ -289,7 +295,7 @@ func (p *pool) dial() (*conn, error) {
 	p.client.open.Add(1)
 	for p.client.open.Load() > p.client.limit && p.client.evict() {
 	}
-	socket, err := p.connect()
+	socket, err := p.connect("http/1.1")
 	if err != nil {
 		p.client.open.Add(-1)
 		return nil, err
@@ -297,7 +303,7 @@ func (p *pool) dial() (*conn, error) {
 	return &conn{Conn: socket, reader: bufio.NewReaderSize(socket, 2048)}, nil
 }
 
-func (p *pool) connect() (net.Conn, error) {
+func (p *pool) connect(protocol string) (net.Conn, error) {
 	dialer := &net.Dialer{Timeout: dialWithin, KeepAlive: -1}
 	plain, err := dialer.Dial("tcp", p.host)
 	if err != nil {
@@ -307,8 +313,10 @@ func (p *pool) connect() (net.Conn, error) {
 	if p.tls == nil {
 		return plain, nil
 	}
-	secure := tls.Client(plain, p.tls)
-	if err := errors.Join(secure.SetDeadline(time.Now().Add(dialWithin)), secure.Handshake()); err != nil {
+	config := p.tls.Clone()
+	config.NextProtos = []string{protocol}
+	secure := tls.Client(plain, config)
+	if err := errors.Join(secure.SetDeadline(time.Now().Add(dialWithin)), secure.Handshake(), secure.SetDeadline(time.Time{})); err != nil {
 		return nil, errors.Join(err, plain.Close())
 	}
 	return secure, nil

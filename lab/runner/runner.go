@@ -43,6 +43,8 @@ type Config struct {
 	NoDelays bool
 	// TraceShare is the share of requests that are traced, for report.TimeUse.
 	TraceShare float64
+	// HTTP2 is that of rest.Client.
+	HTTP2 bool
 	// Issuer signs the shoppers' JWTs, if the layout has Users. If it is nil they get one for ES256.
 	Issuer   *issuer.Key
 	Machines []*fleet.Machine
@@ -287,7 +289,7 @@ func (c *runner) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan := agent.Plan{Run: c.run, Access: c.Access, Layout: layout, Directory: c.fleet.Directory(), NoDelays: c.NoDelays, Rules: c.Rules}
+	plan := agent.Plan{Run: c.run, Access: c.Access, Layout: layout, Directory: c.fleet.Directory(), NoDelays: c.NoDelays, HTTP2: c.HTTP2, Rules: c.Rules}
 	if plan.IssuerKey, err = c.trustIssuer(ctx); err != nil {
 		return err
 	}

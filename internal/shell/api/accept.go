@@ -5,21 +5,27 @@ import (
 	"errors"
 	"hash/maphash"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
+	"github.com/halden-market/fletch/internal/shell/api/h2"
 	"github.com/halden-market/fletch/internal/shell/rawio"
 	"github.com/halden-market/fletch/internal/shell/source"
 )
 
 var addressSeed = maphash.MakeSeed()
 
-func (s *Server) accept(raw net.Conn) {
-	c := &conn{patience: s.config.Limits.Write}
-	c.Open(rawio.AnsweringConn(raw), source.Of(raw), s.shares)
+func (s *Server) newConn(socket net.Conn, from netip.Prefix) *conn {
+	c := &conn{patience: s.config.Limits.Write, caller: object.Caller(maphash.Comparable(addressSeed, from))}
+	c.Open(socket, from, s.shares)
 	c.Conn = &c.Socket
-	c.caller = object.Caller(maphash.Comparable(addressSeed, c.Address))
+	return c
+}
+
+func (s *Server) accept(raw net.Conn) {
+	c := s.newConn(rawio.AnsweringConn(raw), source.Of(raw))
 	if !s.conns.Admit(&c.Connection) {
 		_ = raw.Close()
 		return
@@ -28,19 +34,25 @@ func (s *Server) accept(raw net.Conn) {
 		if s.handshake(c) != nil {
 			c.Socket.Rest()
 			s.conns.Close(&c.Connection)
-			return
+		} else if secure, is := c.Conn.(*tls.Conn); is && secure.ConnectionState().NegotiatedProtocol == h2.Protocol {
+			s.serveTrunk(c)
+		} else {
+			s.attend(c)
 		}
-		s.attend(c)
 	}()
+}
+
+// creditFirstRequest is for a connection that no lobby has paced.
+func (s *Server) creditFirstRequest(c *conn) {
+	if !s.suspects.Has(c.Address, time.Now()) {
+		c.Socket.Credit = admit.FirstRequestCredit
+	}
 }
 
 func (s *Server) handshake(c *conn) error {
 	if s.config.TLS == nil {
-		// No lobby paces these. So the first request goes straight to the gate, where a crowd can be seen and refused.
-		c.regular = true
-		if !s.suspects.Has(c.Address, time.Now()) {
-			c.Socket.Credit = admit.FirstRequestCredit
-		}
+		c.regular = true // so that its first request goes straight to the gate, where a crowd can be seen and refused
+		s.creditFirstRequest(c)
 		return nil
 	}
 	_ = c.SetReadDeadline(time.Now().Add(s.config.Limits.Read))

@@ -77,6 +77,9 @@ func (s *Server) claimConnection(x *exchange) *problem.Problem {
 	if x.conn.token == "" {
 		x.conn.token = shown.Caller().Group
 		x.conn.Socket.EarnCredit() // a pool's spare connections are first used in a stall, when the throttle is slowest
+		if x.conn.trunk != nil {
+			x.conn.trunk.prove()
+		}
 	}
 	return nil
 }

@@ -28,9 +28,13 @@ var desks = sync.Pool{New: func() any {
 	return &desk{reader: bufio.NewReaderSize(nil, headBytes), writer: bufio.NewWriter(nil)}
 }}
 
-func (d *desk) giveBack() {
+func (d *desk) clear() {
 	d.ctx.Request.Reset()
 	d.ctx.Response.Reset()
+}
+
+func (d *desk) giveBack() {
+	d.clear()
 	desks.Put(d)
 }
 
@@ -51,7 +55,7 @@ func (d *desk) parse(s *Server, c *conn, input []byte) (ordinary bool) {
 	if d.parseHead(c, input) != nil {
 		return false
 	}
-	h, body := &d.ctx.Request.Header, d.reader.Buffered()
+	h, body := &d.ctx.Request.Header, d.reader.Buffered()+d.source.Len()
 	const noLength = -2
 	switch length := h.ContentLength(); {
 	case length != body && (length != noLength || body > 0):

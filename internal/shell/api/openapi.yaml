@@ -1454,7 +1454,7 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [rejected, condition_failed, invalid, unauthorized, forbidden, absent, no_procedure, not_found, wrong_method,
+          enum: [rejected, condition_failed, invalid, unauthorized, forbidden, absent, no_procedure, not_found, wrong_method, misdirected,
                  too_slow, too_large, id_reused, overloaded, rate_limited, out_of_memory, unavailable, snapshot_expired, too_old, old_epoch, internal, timed_out]
         outcome: {type: string, enum: [rejected, refused, unknown]}
         detail: {type: string, minLength: 1}

@@ -2,43 +2,30 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"os"
 	"sync"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/halden-market/fletch/internal/shell/api/admit"
-	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
-// post is a regular connection's place with the crew, which serves its ordinary requests: see desk.parse.
+// post is a regular HTTP/1.1 connection's place with the crew, which serves its ordinary requests by a passage.
 //
-// A request waits tens of milliseconds for the core, and all that it holds meanwhile leaves the processor's caches. So here it
-// holds no goroutine, no buffer and nothing of fasthttp's. The connection's own goroutine only tells the crew when there is input.
-// Nor does it at the gate, where thousands wait just when the proxy has no time to find them memory.
-// The gate says when a request is read and when it starts, and another job answers it. Both take the same steps as Server.handle, admission included.
+// The connection's own goroutine only tells the gate when there is input, and the gate says when that is read.
 // At the first request that is not ordinary, the connection goes back to fasthttp's server, with the bytes that were read.
 //
 // Invariants:
 //   - While busy is set, the connection belongs to one job, or to the request that waits. Otherwise nobody uses it.
 //   - No job begins once there is an ending.
 type post struct {
-	server *Server
-	conn   *conn
-	watch  *rawio.Watch
-	// held is the request that waits at the gate, and waiting the one that the core has.
-	held    []byte
-	waiting *exchange
+	passage
+	watch *rawio.Watch
 	// parkAt is when a connection that is in no pool would be parked.
 	parkAt time.Time
 	// drained is set if the last read has left nothing in TLS.
 	drained bool
-	// These are methods, bound once.
-	answerJob, replied func()
 
 	mu      sync.Mutex
 	free    sync.Cond // signalled when busy is cleared
@@ -59,10 +46,9 @@ const (
 
 // leaveToCrew returns once the connection has ended, is parked, or is no longer regular.
 func (s *Server) leaveToCrew(c *conn) {
-	p := &post{server: s, conn: c, watch: rawio.WatchOf(c.Socket.Conn)}
+	p := &post{watch: rawio.WatchOf(c.Socket.Conn)}
+	p.open(s, c, p.write)
 	p.free.L = &p.mu
-	p.answerJob = p.answer
-	p.replied = func() { s.crew.Do(p.answerJob) }
 	c.Socket.Rest()
 	p.watch.Begin()
 	defer p.watch.End()
@@ -152,17 +138,8 @@ func (p *post) Take(v *admit.Visit) {
 	defer d.giveBack()
 	if v.Task == admit.Read {
 		p.read(d, v)
-		return
-	}
-	d.parse(p.server, p.conn, p.held) // it has been parsed before
-	p.held = nil
-	x := p.newExchange(d)
-	x.Arrived = p.conn.began
-	x.Waited = time.Since(x.Arrived)
-	if v.Task == admit.Start {
-		p.start(d, x)
 	} else {
-		p.refuse(d, x, v.RetryAfter)
+		p.resume(d, v)
 	}
 }
 
@@ -187,55 +164,11 @@ func (p *post) read(d *desk, v *admit.Visit) {
 		p.release(unusualRequest)
 		return
 	}
-	x := p.newExchange(d)
 	if s.gate.Enters(v) {
-		p.start(d, x)
-		return
+		p.start(d, p.newExchange(d))
+	} else {
+		p.queue(d, v, func() []byte { return bytes.Clone(input) })
 	}
-	claim := s.claimOf(x)
-	if retryAfter, refused := s.gate.TurnsAway(v, claim); refused {
-		p.refuse(d, x, retryAfter)
-		return
-	}
-	_ = x.parseTimeout() // a bad one is reported when the request starts
-	timeout := x.Timeout
-	s.release(x)
-	p.held = bytes.Clone(input)
-	c.Socket.Rest()
-	s.gate.Wait(v, claim, timeout)
-}
-
-func (p *post) newExchange(d *desk) *exchange {
-	x := p.server.newExchange(p.conn, &d.ctx)
-	x.route, x.param, x.chunks = d.route, d.param, d.body
-	return x
-}
-
-// start hands a request that the gate has let in to the core, unless something else refuses it.
-func (p *post) start(d *desk, x *exchange) {
-	s := p.server
-	x.passed = true
-	switch refusal := s.prepare(x); {
-	case refusal != nil:
-		p.send(d, x, refusal)
-	case s.objects.CanStart(&x.incoming) && p.conn.Commit():
-		p.conn.Socket.Rest()
-		x.beginPause(d.head)
-		p.waiting = x
-		s.objects.Start(&x.incoming, p.replied)
-	default:
-		p.send(d, x, s.guarded(x, s.run))
-	}
-}
-
-// refuse answers a request for the gate, without a look at its token or its body.
-func (p *post) refuse(d *desk, x *exchange, retryAfter time.Duration) {
-	s := p.server
-	x.unverified = true
-	p.conn.Socket.StopTiming()
-	s.allowOrigin(x)
-	_ = x.parsePriority() // for the metrics
-	p.send(d, x, cmp.Or(s.diversion(x), x.refusalAtGate(retryAfter)))
 }
 
 // endingOf judges a read that gave nothing.
@@ -246,24 +179,14 @@ func (p *post) endingOf(err error) ending {
 	return mustClose
 }
 
-// answer is the job that follows the core's reply.
-func (p *post) answer() {
-	d, x := desks.Get().(*desk), p.waiting
-	defer d.giveBack()
-	p.waiting = nil
-	x.endPause(d)
-	p.send(d, x, p.server.guarded(x, p.server.hearReply))
-}
-
-// send concludes an exchange, and writes its answer.
-func (p *post) send(d *desk, x *exchange, failure *problem.Problem) {
+// write sends an answer, and goes on to the next request.
+func (p *post) write(d *desk) {
 	s, c := p.server, p.conn
-	s.conclude(x, failure)
 	if d.write(c) != nil || d.ctx.Response.ConnectionClose() {
 		p.release(mustClose)
 		return
 	}
-	s.trackState(c, fasthttp.StateIdle)
+	s.endRequest(c)
 	c.answers++
 	p.putOffParking(time.Now())
 	if !c.regular {

@@ -65,7 +65,7 @@ func (f *capacityFlags) addBed(command *cobra.Command) {
 	set.IntVar(&f.proxies, "proxies", 2, "proxies in each region")
 	set.IntVar(&f.cores, "proxy-cores", 0, "cores for all proxies together: several share one, or each has several (default 6 if there are 14, or else 3)")
 	set.Float64Var(&f.start, "start", 0, "the search's first rate (default 1500 for each of those cores)")
-	for _, name := range []string{"seed", "hold-for", "report", "shop", "jwt", "callers", "direct", "placement", "replicas", "tls", "profile", "profile-phase", "fletch", "dir", "keep"} {
+	for _, name := range []string{"seed", "hold-for", "report", "shop", "jwt", "callers", "direct", "placement", "replicas", "tls", "http2", "profile", "profile-phase", "fletch", "dir", "keep"} {
 		set.AddFlag(ofRun.Flags().Lookup(name))
 	}
 }

@@ -122,6 +122,7 @@ type runFlags struct {
 	shop             shopFlags
 	tls, noDelays    bool
 	traceShare       float64
+	http2            bool
 	waitLimit        time.Duration
 	report           string
 	profile          runner.Profile
@@ -154,6 +155,7 @@ func (f *runFlags) add(command *cobra.Command, tls bool) {
 	set.Var(&f.callers, "callers", callersUsage)
 	f.shop.add(set)
 	set.BoolVar(&f.tls, "tls", tls, "use TLS between shoppers and proxies too")
+	set.BoolVar(&f.http2, "http2", false, "let shoppers share connections of HTTP/2, as behind a balancer")
 	set.BoolVar(&f.noDelays, "no-delays", false, "add none of the world's delays, for a network that has its own")
 	set.Float64Var(&f.traceShare, "trace-share", 0, "trace this share of requests, up to 100 a second at each proxy; see the command time")
 	set.StringVar(&f.profile.Proxy, "profile", "", "profile this `proxy` (a name, root or holder-of-event:E), into files beside the report")
@@ -199,7 +201,7 @@ func (f *runFlags) configOf(command *cobra.Command, layout *workload.Layout) (co
 	}
 	f.profile.Files = strings.TrimSuffix(cmp.Or(f.report, "profile"), ".json")
 	return runner.Config{
-		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays, TraceShare: f.traceShare, Issuer: key, OtherProgram: f.agent.Binary != "",
+		Layout: layout, Access: agent.Access{Bundle: *bundle, TLS: f.tls}, NoDelays: f.noDelays, HTTP2: f.http2, TraceShare: f.traceShare, Issuer: key, OtherProgram: f.agent.Binary != "",
 		Rules: load.Rules{Callers: f.callers}, WaitLimit: f.waitLimit, Profile: f.profile, Backup: backup, Feed: f.feed, Progress: command.ErrOrStderr(),
 	}, nil
 }

@@ -114,6 +114,11 @@ func (a *Account) work() {
 // EarnCredit pays for one ordinary request, whose operation the gate and the core pace.
 func (a *Account) EarnCredit() { a.Credit, a.forToken = operationCredit, tokenCredit }
 
+// EarnCreditFor pays for reading so many requests, each of which has an account of its own.
+func (a *Account) EarnCreditFor(requests int) {
+	a.Credit = min(a.Credit+time.Duration(requests)*operationCredit, Burst)
+}
+
 // Forfeit takes back the credit for a token that has turned out to be false, and charges the throttle what was spent of it.
 func (a *Account) Forfeit() {
 	left := max(a.Credit, 0)

@@ -19,8 +19,8 @@ type Caller struct {
 	Address netip.Prefix
 }
 
-// anyUser is the group of all users.
-const anyUser = "any user"
+// These are the groups of all users, and of all connections that many callers share.
+const anyUser, anyTrunk = "any user", "any trunk"
 
 // Credential is a token that has been accepted.
 type Credential struct {

@@ -72,6 +72,15 @@ func (c *Connection) condemnUnlessRunning() bool { return c.become(condemned, ru
 // It reports false if that is too late. Its operation must then not begin, since nobody could be told the outcome.
 func (c *Connection) Commit() bool { return c.become(running, condemned) }
 
+// Uncommit is for a connection that many requests share, once the core has none of them. It may have others.
+func (c *Connection) Uncommit(hasRequest bool) {
+	if hasRequest {
+		c.become(serving, condemned)
+	} else {
+		c.become(waiting, condemned)
+	}
+}
+
 func (c *Connection) become(next, unless int32) bool {
 	for {
 		state := c.state.Load()

@@ -22,6 +22,11 @@ type Visit struct {
 	byClerk bool
 }
 
+// For is the same reading, for one of several requests that it has brought. That is charged nothing.
+func (v *Visit) For(request Visitor) *Visit {
+	return &Visit{Step: Step[Visitor]{Task: Read, Visitor: request, Since: v.Since}}
+}
+
 // Core is what a Gatekeeper needs of its proxy.
 type Core interface {
 	// AwaitRound returns once the core has taken all the input that it has now.

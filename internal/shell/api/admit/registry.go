@@ -153,6 +153,17 @@ func (r *Registry) Claim(c *Connection, by Credential) bool {
 	return true
 }
 
+// Share counts a connection that carries the requests of many callers, one of whom has shown a token, for its address.
+func (r *Registry) Share(c *Connection) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c.place.queued != nil {
+		r.Lobby.graduate(c)
+		r.leave(c)
+		r.enter(c, Caller{Group: anyTrunk, Address: c.Address}, Awake)
+	}
+}
+
 // Move changes the class of a connection that has been claimed.
 func (r *Registry) Move(c *Connection, to Class) {
 	r.mu.Lock()
@@ -184,7 +195,7 @@ func (r *Registry) CloseAll() { r.sweep(Anything) }
 func (r *Registry) Dismiss(revoked func(Credential) bool) (left bool) {
 	now := time.Now()
 	r.sweep(func(c *Connection) bool {
-		if c.place.class == Anonymous || !revoked(c.place.shown) {
+		if c.place.class == Anonymous || c.place.shown.Token == nil || !revoked(c.place.shown) {
 			return false
 		}
 		if was := c.Dismissed.Swap(true); !was || c.Revoking.Load() {

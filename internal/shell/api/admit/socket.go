@@ -24,6 +24,8 @@ type Socket struct {
 	Secured   bool // TLS reads it
 	// Patience, unless it is zero, replaces the deadline for writes: the client gets that long for each longestRead bytes.
 	Patience time.Duration
+	// Duplex is set if one goroutine may write while another reads. Only reading is then paid for.
+	Duplex bool
 	// Outbox is set for a stream, whose writes never wait.
 	Outbox *rawio.Outbox
 }
@@ -79,6 +81,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 
 // Write never waits for the throttle, since the answer has been made already.
 func (s *Socket) Write(p []byte) (int, error) {
+	if s.Duplex {
+		return s.writeSteadily(p)
+	}
 	s.Credit -= SyscallCost + time.Duration(len(p))*byteOutCost
 	if s.Outbox != nil {
 		return s.Outbox.Write(p)

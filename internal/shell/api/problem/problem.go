@@ -62,6 +62,7 @@ var (
 	NoProcedure     = Kind{http.StatusNotFound, "no_procedure", client.Refused}
 	NotFound        = Kind{http.StatusNotFound, "not_found", client.Refused}
 	WrongMethod     = Kind{http.StatusMethodNotAllowed, "wrong_method", client.Refused}
+	Misdirected     = Kind{http.StatusMisdirectedRequest, "misdirected", client.Refused}
 	TooSlow         = Kind{http.StatusRequestTimeout, "too_slow", client.Refused}
 	TooLarge        = Kind{http.StatusRequestEntityTooLarge, "too_large", client.Refused}
 	IdReused        = Kind{http.StatusUnprocessableEntity, "id_reused", client.Refused}
