@@ -34,7 +34,7 @@ If the clocks are still slow, a time like `2h` that reaches back beyond the outa
 
 A separate check repaired clocks that were 9 s slow in four equal steps, on real proxies. A start from before that missed a change, with no gap.
 Each step was within what right clocks may show. Adding them up would catch only quick ones, since monotonic clocks may drift by 3 s in 30. So the bound names them.
-The quick ones were no true bound, so a proxy now adds them up (`node/steps.go`). It compares the cluster's time with the lowest that it has seen, and lets that rise by a tenth of the time that passes.
+The quick ones were no true bound, so a proxy now adds them up (`walltime/steps.go`). It compares the cluster's time with the lowest that it has seen, and lets that rise by a tenth of the time that passes.
 `TestSmallStepsThatRepairSlowClocksAreAddedUp` repairs 30 s in steps of 0.5 and 2.5 s, and `TestClocksThatSwayAreNoStepOfTheClustersTime` shows that errors which come and go add up to nothing.
 
 **Test.** `TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne`, `TestAStartFromBeforeTheRepairOfSlowClocksGetsAGap` and `TestAFrozenProxyIsNoStepOfTheClustersTime`.

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/controller"
+	"github.com/halden-market/fletch/internal/core/fence"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -26,7 +27,7 @@ func (a *atlasReplica) advance() bool {
 		a.controller = nil
 	case !a.leads():
 		a.controller = controller.New(a.set.env, a.group, &a.machine)
-		a.controller.Resumes = a.set.catchUp.ledAt == 0
+		a.controller.Resumes = a.set.catchUp.LedAt() == 0
 		a.set.onLeader(0, a.group)
 		a.set.announce(0, a.group)
 	}
@@ -46,11 +47,6 @@ func (a *atlasReplica) tick() {
 	a.group.Tick()
 }
 
-// unconfirmedFounder is why the atlas's only voter takes no command after a start. No quorum could outvote its disk.
-const unconfirmedFounder = "the first proxy waits to found its cluster. " +
-	"It cannot tell a new disk from an old copy, which would found a second cluster. " +
-	"If no other copy of it has ever run, send that proxy `fletch confirm-disk`"
-
 func (a *atlasReplica) unconfirmed() bool {
 	return a.set.mayBeACopy && a.set.env.View.Version < atlas.FirstReplicated && a.group.Alone()
 }
@@ -67,7 +63,7 @@ func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 		a.controller.Hear(m)
 	case *wire.CommandRequest:
 		if m.Command != nil && a.unconfirmed() {
-			a.set.env.Send(m.ReplyTo.Proxy, &wire.CommandResponse{RequestID: m.ReplyTo.RequestID, Problem: unconfirmedFounder})
+			a.set.env.Send(m.ReplyTo.Proxy, &wire.CommandResponse{RequestID: m.ReplyTo.RequestID, Problem: fence.UnconfirmedFounder})
 		} else {
 			a.controller.OnCommand(m)
 		}
@@ -78,7 +74,7 @@ func (a *atlasReplica) receive(from object.ProxyID, m wire.Message) {
 
 // leadsAtlas reports whether no other proxy can have a newer atlas, if clocks run.
 func (r *replicaSet) leadsAtlas() bool {
-	return r.atlas != nil && r.atlas.group.Leased() && r.env.View.Version >= r.atlas.machine.Atlas.Version && r.backing.holds()
+	return r.atlas != nil && r.atlas.group.Leased() && r.env.View.Version >= r.atlas.machine.Atlas.Version && r.backing.Holds()
 }
 
 // bootstrapLeader is who leads an atlas from before atlas.FirstReplicated, or 0 if that is not known here.

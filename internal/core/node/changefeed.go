@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/core/walltime"
 )
 
 // The records of change feeds are not synced as they are made, since a restart makes them again from the log.
@@ -91,7 +92,7 @@ func (r *replicaSet) reportStreams() {
 			})
 		}
 	}
-	r.recorder.SetHeads(heads, max(r.env.Past(), r.env.PastWithStop()), justStepped(r.env))
+	r.recorder.SetHeads(heads, max(r.env.Past(), r.env.PastWithStop()), walltime.JustStepped(r.env))
 }
 
 // drafted is a stream's length in the draft, or 0 if the shelf is not led here.

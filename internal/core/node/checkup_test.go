@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/envtest"
 )
 
 func TestAnUnfitProxyIsReplaceableOnlyByAFitNeighbourHoweverLateItHearsOfIt(t *testing.T) {
@@ -116,8 +117,8 @@ func TestOnlyABackloggedProxyAsksAYoungerNeighbourForRoom(t *testing.T) {
 			c.queueFor(time.Second, waits)
 			c.tick(false)
 		}
-		if asked := slices.ContainsFunc(f.sent, func(s Send) bool { return s.To == younger }); asked != waits {
-			t.Errorf("backlogged is %t, and it sent %v", f.Backlogged, f.sent)
+		if asked := slices.ContainsFunc(f.Sent, func(s envtest.Sent) bool { return s.To == younger }); asked != waits {
+			t.Errorf("backlogged is %t, and it sent %v", f.Backlogged, f.Sent)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/fence"
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/replica"
@@ -22,7 +23,7 @@ func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {
 	if h.cutOff() {
 		t.Error("it is cut off just after hearing another region")
 	}
-	f.Now += cutOffAfter + time.Millisecond
+	f.Now += fence.CutOffAfter + time.Millisecond
 	h.heard(2)
 	if !h.cutOff() {
 		t.Error("a neighbour counted as another region")

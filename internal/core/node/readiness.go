@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/fence"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -13,25 +14,6 @@ const Stopping = "this proxy is stopping; use another"
 // Diverting is the detail of a refusal by a proxy that is slow, or needs all its time for the operations that others send it.
 const Diverting = "this proxy has a slow disk, is starved, or holds objects that take all its time; use another"
 
-const catchingUp = "this proxy has just started, and is catching up"
-
-const cutOff = "this proxy cannot reach any other region"
-
-// Refusal is the detail for a proxy that has not caught up, and has some atlas.
-func (f Freshness) Refusal(a *atlas.Atlas) string {
-	switch {
-	case f == Outnumbered && a.Version < atlas.FirstReplicated:
-		return "this proxy is catching up. Either it hears too few others, or " + unconfirmedFounder
-	case len(a.Regions) < atlas.MinRegions: // waiting may not be enough, so the operator should hear of both at once
-		return fmt.Sprintf("%s; it knows of %d regions so far, and the cluster needs %d", catchingUp, len(a.Regions), atlas.MinRegions)
-	case f == Isolated:
-		return cutOff + ", or has been away and is catching up, so it may be behind"
-	case f == Outnumbered:
-		return "this proxy is catching up, and hears too few others, so it may be behind. If that lasts, `fletch status` says what to do"
-	}
-	return catchingUp
-}
-
 func refusal(status object.Status, format string, args ...any) *object.Outcome {
 	return &object.Outcome{Status: status, Detail: fmt.Sprintf(format, args...)}
 }
@@ -40,7 +22,7 @@ func refusal(status object.Status, format string, args ...any) *object.Outcome {
 type readiness struct {
 	view     *atlas.View
 	stopping bool
-	caughtUp bool // see catchUp
+	caughtUp bool // see fence.CatchUp
 	cutOff   bool // from all other regions
 }
 
@@ -57,7 +39,7 @@ func (r readiness) obstacle() string {
 	case view.BucketCreator == 0:
 		return "the cluster is still starting"
 	case r.cutOff:
-		return cutOff
+		return fence.CutOff
 	}
 	return ""
 }
@@ -105,12 +87,27 @@ func (r readiness) vetEpoch(epoch object.Epoch) *object.Outcome {
 // Clients do not retry Invalid, so that is said only if the client's clock is surely at fault.
 // Late messages make other clocks seem slow, which only a leader can rule out, for its followers.
 // So aheadOfVoters must also find the time to be ahead of a group that is led here.
-func vetDate(id object.OpID, clocks *clockSync, aheadOfVoters func(object.Millis) bool) *object.Outcome {
+func vetDate(id object.OpID, latest object.Millis, aheadOfVoters func(object.Millis) bool) *object.Outcome {
 	switch {
-	case id.Time() <= clocks.latest()+object.MaxLead:
+	case id.Time() <= latest+object.MaxLead:
 		return nil
 	case !aheadOfVoters(id.Time() - object.MaxLead):
 		return refusal(object.Unavailable, "the operation ID seems dated in the future, but this proxy hears too few clocks to tell")
 	}
 	return refusal(object.Invalid, "the operation ID is dated in the future; check the client's clock")
 }
+
+// What the shell needs of package fence.
+type (
+	Freshness = fence.Freshness
+	Newcomer  = fence.Newcomer
+)
+
+// The levels of freshness, and the detail of a failure for want of a proof.
+const (
+	Starting    = fence.Starting
+	Isolated    = fence.Isolated
+	Outnumbered = fence.Outnumbered
+	CaughtUp    = fence.CaughtUp
+	Unproved    = fence.Unproved
+)

@@ -17,7 +17,7 @@ func TestARequestIsRefusedWithItsReason(t *testing.T) {
 		detail    string
 	}{
 		{readiness{view: view, caughtUp: true, stopping: true}, "k", object.Unavailable, Stopping},
-		{readiness{view: view}, "k", object.Unavailable, catchingUp},
+		{readiness{view: view}, "k", object.Unavailable, "this proxy has just started, and is catching up"},
 		{readiness{view: view, caughtUp: true, cutOff: true}, "k", object.Unavailable, "cannot reach"},
 		{readiness{view: view, caughtUp: true}, "k@b", object.Unavailable, "still starting"},
 		{readiness{view: view, caughtUp: true}, "k@nowhere", object.Invalid, "no region"},
@@ -32,13 +32,13 @@ func TestARequestIsRefusedWithItsReason(t *testing.T) {
 }
 
 func TestAFutureIDIsInvalidOnlyIfTheClientIsSurelyAtFault(t *testing.T) {
-	clocks := hearing(newFixture(), noon)
+	const noon, hour = object.Millis(1_800_000_000_000), object.Millis(3_600_000)
 	yes, no := func(object.Millis) bool { return true }, func(object.Millis) bool { return false }
-	if got := vetDate(object.NewOpID(noon+object.MaxLead, 1, 2), clocks, yes); got != nil {
+	if got := vetDate(object.NewOpID(noon+object.MaxLead, 1, 2), noon, yes); got != nil {
 		t.Errorf("an ID within the allowed lead gets %v", got)
 	}
 	future := object.NewOpID(noon+hour, 1, 2)
-	got := []object.Status{vetDate(future, clocks, yes).Status, vetDate(future, clocks, no).Status}
+	got := []object.Status{vetDate(future, noon, yes).Status, vetDate(future, noon, no).Status}
 	if want := []object.Status{object.Invalid, object.Unavailable}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

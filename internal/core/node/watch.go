@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // Watch makes Output.Watched carry the states of some keys, until Unwatch. It returns a refusal,
@@ -49,4 +50,13 @@ func (n *Node) drainWatched() {
 	for i := range n.out.Watched {
 		n.out.Watched[i].AsOf -= uptime
 	}
+}
+
+// onWatchAnswer has a state wait, like an answer, for its mark to reach the disk, since this proxy may be the commit's only witness.
+func (n *Node) onWatchAnswer(m *wire.WatchAnswer) {
+	n.witness.saver.afterSave(&wire.Answer{Mark: m.Mark, Outcome: object.Outcome{Result: m.State.Value}}, func(saved *wire.Answer) {
+		if saved != nil {
+			n.gate.PassState(m, n.feeds.OnAnswer)
+		}
+	})
 }

@@ -1,4 +1,4 @@
-package node
+package walltime
 
 import (
 	"cmp"
@@ -10,16 +10,19 @@ import (
 	"github.com/halden-market/fletch/internal/core/replica"
 )
 
+// askEvery is the shortest pause between questions to all proxies.
+const askEvery = 200 * time.Millisecond
+
 // thawPoll settles whether this proxy was frozen, when its wall clock has gained on its monotonic one. If so, the
 // cluster's time lags here, and expired tokens seem valid. Its groups cannot settle that, since their messages may
 // have waited through the freeze. So it asks all proxies for their clocks, and takes only answers to that question.
 //
 // Of most proxies, one has a right clock. So the time is at least what most have reached, and at most what most have not passed.
-// If too few agree, the doubt ends once this proxy has been in touch for catchUpTime, by when its groups have told it the time:
+// If too few agree, the doubt ends once this proxy has been in touch for heldUpFor, by when its groups have told it the time:
 // one wrong wall clock must not stop a proxy.
 type thawPoll struct {
 	host   *replica.Host
-	clocks *clockSync
+	clocks *Clock
 
 	began, askedAt time.Duration // began is 0 while there is no doubt
 	inTouchSince   time.Duration
@@ -36,10 +39,14 @@ func (a clockAnswers) add(from object.ProxyID, wall object.Millis, asked, now ti
 	a[from] = clockRange{replica.EpochOf(wall, now), replica.EpochOf(wall, asked)}
 }
 
-// inDoubt reports whether the cluster's time may lag here.
+// InDoubt reports whether the cluster's time may lag here.
+func (c *Clock) InDoubt() bool { return c.thaw.inDoubt() }
+
+// NoteSkip must come before the messages of a round in which the wall clock has gained.
+func (c *Clock) NoteSkip(skipped time.Duration) { c.thaw.noteSkip(skipped) }
+
 func (p *thawPoll) inDoubt() bool { return p.began != 0 }
 
-// noteSkip must come before the messages of a round in which the wall clock has gained.
 func (p *thawPoll) noteSkip(skipped time.Duration) {
 	unchecked := p.host.Skips.Since(p.clocks.knownAt)
 	if unchecked <= time.Second {
@@ -72,10 +79,10 @@ func (p *thawPoll) tick(inTouch bool) {
 	if polled {
 		p.clocks.raise(bounds.least)
 	}
-	upToDate := func(e replica.Epoch) bool { return e.At(now) <= p.clocks.wall()+smallStep }
-	if upToDate(p.ifFrozen) || polled && upToDate(bounds.most) || now-p.inTouchSince >= catchUpTime {
+	upToDate := func(e replica.Epoch) bool { return e.At(now) <= p.clocks.Wall()+smallStep }
+	if upToDate(p.ifFrozen) || polled && upToDate(bounds.most) || now-p.inTouchSince >= heldUpFor {
 		p.began, p.answers = 0, nil
-	} else if now-p.askedAt >= max(catchUpEvery, fanout.Pause(len(all), p.askedAt-p.began)) {
+	} else if now-p.askedAt >= max(askEvery, fanout.Pause(len(all), p.askedAt-p.began)) {
 		p.askedAt = now
 		p.host.AskClocks()
 	}

@@ -1,4 +1,4 @@
-package node
+package fence
 
 import (
 	"slices"
@@ -39,8 +39,9 @@ func (s *sharedPolls) request() {
 	s.env.Send(s.hub, &wire.PollRequest{Stamp: s.env.Now, Run: s.env.Run})
 }
 
-func (s *sharedPolls) onRequest(from object.ProxyID, m *wire.PollRequest) {
-	s.waiting = append(s.waiting, awaitedPoll{*m, from, s.env.Now})
+// OnPollRequest takes a request at a hub.
+func (c *CatchUp) OnPollRequest(from object.ProxyID, m *wire.PollRequest) {
+	c.polls.waiting = append(c.polls.waiting, awaitedPoll{*m, from, c.env.Now})
 }
 
 // wantedSince reports whether a request is waiting that a poll at some time came too early for.
@@ -59,7 +60,8 @@ func (s *sharedPolls) answer() {
 	})
 }
 
-func (c *catchUp) onPollResult(m *wire.PollResult) {
+// OnPollResult takes the hub's answer.
+func (c *CatchUp) OnPollResult(m *wire.PollResult) {
 	if m.Request.Run == c.env.Run && m.Request.Stamp >= c.since && m.Atlas <= c.env.View.Version {
 		c.mostAgreed(m.Request.Stamp)
 		c.asOf = max(c.asOf, m.Request.Stamp)

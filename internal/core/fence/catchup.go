@@ -1,4 +1,4 @@
-package node
+package fence
 
 import (
 	"cmp"
@@ -15,6 +15,9 @@ import (
 )
 
 const (
+	// CutOffAfter is how long no other region may be heard before operations are refused.
+	// It ends before a client's second of patience, so that its next attempt here is refused at once.
+	CutOffAfter = 800 * time.Millisecond
 	// catchUpPeers is how many proxies must show their atlas to one that has started.
 	catchUpPeers = 2
 	// catchUpTime is more than that takes, unless proxies are missing.
@@ -28,18 +31,7 @@ const (
 	askAllGap = 2500 * time.Microsecond
 )
 
-// Freshness is how far a proxy can trust the atlas that it has. Each level allows more than the one before.
-type Freshness uint8
-
-// The levels of freshness.
-const (
-	Starting    Freshness = iota // it has just started, and should catch up in a moment
-	Isolated                     // it has no atlas of another region since it started, or was away
-	Outnumbered                  // it has that, but too few proxies answer
-	CaughtUp
-)
-
-// catchUp keeps a proxy from acting on an old atlas, with its old procedures, revoked tokens and former voters.
+// CatchUp keeps a proxy from acting on an old atlas, with its old procedures, revoked tokens and former voters.
 //
 // An atlas is current as of a ping if the atlas's leader, or most of all proxies, have answered it and shown
 // none newer. No others will do, since they may have been away just as long. That holds for controller.AtlasLease,
@@ -52,7 +44,7 @@ const (
 //
 // After a start, or once that has run out, it also needs the atlases of two peers, and one
 // from another region, since a whole region may have old disks.
-type catchUp struct {
+type CatchUp struct {
 	env   *env.Env
 	skips *replica.Skips
 	began time.Duration
@@ -91,39 +83,55 @@ type attempt struct {
 	vouched bool          // by another region, and this proxy has the newest
 }
 
-func newCatchUp(e *env.Env, skips *replica.Skips) catchUp {
-	return catchUp{env: e, skips: skips, began: e.Now, askedAllAt: e.Now - catchUpEvery, attempt: attempt{since: e.Now}, newcomers: newcomers{env: e}, polls: sharedPolls{env: e}}
+// NewCatchUp is for a proxy that starts. DialTime is how long a newcomer may take to dial it.
+func NewCatchUp(e *env.Env, skips *replica.Skips, dialTime time.Duration) *CatchUp {
+	return &CatchUp{env: e, skips: skips, began: e.Now, askedAllAt: e.Now - catchUpEvery, attempt: attempt{since: e.Now}, newcomers: newcomers{env: e, dialTime: dialTime}, polls: sharedPolls{env: e}}
 }
 
-// beginRound must come before the round's messages, which may have waited through a pause.
-func (c *catchUp) beginRound() {
+// Done reports whether the proxy has its lease.
+func (c *CatchUp) Done() bool { return c.done }
+
+// Once reports whether it has had one since its start.
+func (c *CatchUp) Once() bool { return c.once }
+
+// LedAt is when the atlas was last known to have a leader, or 0.
+func (c *CatchUp) LedAt() time.Duration { return c.ledAt }
+
+// Confirm takes an operator's word that the disk is no old copy.
+func (c *CatchUp) Confirm() { c.confirmed = true }
+
+// InquireEvery is a pause between questions to all proxies that leaves room for those of catching up.
+func (c *CatchUp) InquireEvery() time.Duration { return catchUpEvery + c.askAllEvery() }
+
+// BeginRound must come before the round's messages, which may have waited through a pause.
+func (c *CatchUp) BeginRound() {
 	if c.done && !c.lasts(c.asOf) {
 		c.attempt = attempt{since: c.env.Now}
 	}
 }
 
-func (c *catchUp) lasts(asked time.Duration) bool { return c.env.Now <= c.leaseEnd(asked) }
+func (c *CatchUp) lasts(asked time.Duration) bool { return c.env.Now <= c.leaseEnd(asked) }
 
 // leaseEnd comes sooner by whatever the clock may have skipped in a freeze.
-func (c *catchUp) leaseEnd(asked time.Duration) time.Duration {
+func (c *CatchUp) leaseEnd(asked time.Duration) time.Duration {
 	return asked + controller.AtlasLease - c.skips.Since(asked)
 }
 
-// freshUntil is how long the freshness holds without another round.
-func (c *catchUp) freshUntil() time.Duration {
+// FreshUntil is how long the freshness holds without another round.
+func (c *CatchUp) FreshUntil() time.Duration {
 	if c.done {
 		return c.leaseEnd(c.asOf)
 	}
 	return c.env.Now + controller.AtlasLease
 }
 
-// unsure reports whether this proxy may have forgotten an atlas that it had on disk.
-func (c *catchUp) unsure() bool { return !c.once && !c.confirmed }
+// Unsure reports whether this proxy may have forgotten an atlas that it had on disk.
+func (c *CatchUp) Unsure() bool { return !c.once && !c.confirmed }
 
-func (c *catchUp) abroad(id object.ProxyID) bool { return !c.env.Near(id) }
+func (c *CatchUp) abroad(id object.ProxyID) bool { return !c.env.Near(id) }
 
 // others lists the other proxies that are up.
-func (c *catchUp) others() (ids []object.ProxyID) {
+func (c *CatchUp) others() (ids []object.ProxyID) {
 	for _, other := range c.env.View.Proxies {
 		if other.ID != c.env.Self && other.State == atlas.Up {
 			ids = append(ids, other.ID)
@@ -132,7 +140,7 @@ func (c *catchUp) others() (ids []object.ProxyID) {
 	return ids
 }
 
-func (c *catchUp) freshness() Freshness {
+func (c *CatchUp) Freshness() Freshness {
 	switch {
 	case c.done:
 		return CaughtUp
@@ -144,7 +152,7 @@ func (c *catchUp) freshness() Freshness {
 	return Isolated
 }
 
-func (c *catchUp) onPong(from object.ProxyID, m *wire.Pong) {
+func (c *CatchUp) OnPong(from object.ProxyID, m *wire.Pong) {
 	if m.Stamp < c.since || m.Stamp > c.env.Now {
 		return
 	}
@@ -167,7 +175,7 @@ func (c *catchUp) onPong(from object.ProxyID, m *wire.Pong) {
 }
 
 // match counts an answer, unless its atlas is newer than this proxy's.
-func (c *catchUp) match(shown shownAtlas) bool {
+func (c *CatchUp) match(shown shownAtlas) bool {
 	if shown.version > c.env.View.Version {
 		return false
 	}
@@ -180,7 +188,7 @@ func (c *catchUp) match(shown shownAtlas) bool {
 	agrees := func(p *atlas.Proxy) bool { return p.ID == c.env.Self || c.matched[p.ID].asked >= shown.asked }
 	unsure := func(p *atlas.Proxy) bool {
 		if p.ID == c.env.Self {
-			return c.unsure()
+			return c.Unsure()
 		}
 		return c.matched[p.ID].unsure
 	}
@@ -195,25 +203,25 @@ func (c *catchUp) match(shown shownAtlas) bool {
 		c.led(shown.asked)
 	}
 	if shown.leads || c.mostVoters(agrees) {
-		c.completeAt(shown.asked)
+		c.CompleteAt(shown.asked)
 	}
 	return true
 }
 
 // led notes a time at which the atlas had a leader.
-func (c *catchUp) led(at time.Duration) {
+func (c *CatchUp) led(at time.Duration) {
 	c.ledAt = max(c.ledAt, at)
 	if c.env.Now-at < renewEvery {
 		c.inVainSince = 0
 	}
 }
 
-// completeAt notes a time at which the atlas had every confirmed change.
-func (c *catchUp) completeAt(t time.Duration) { c.completeAsOf = max(c.completeAsOf, t) }
+// CompleteAt notes a time at which the atlas had every confirmed change.
+func (c *CatchUp) CompleteAt(t time.Duration) { c.completeAsOf = max(c.completeAsOf, t) }
 
-func (c *catchUp) completeUntil() time.Duration { return c.leaseEnd(c.completeAsOf) }
+func (c *CatchUp) CompleteUntil() time.Duration { return c.leaseEnd(c.completeAsOf) }
 
-func (c *catchUp) mostVoters(agrees func(*atlas.Proxy) bool) bool {
+func (c *CatchUp) mostVoters(agrees func(*atlas.Proxy) bool) bool {
 	view, agreed := c.env.View, 0
 	for _, id := range view.Voters {
 		if p := view.Proxy(id); p != nil && agrees(p) {
@@ -223,14 +231,14 @@ func (c *catchUp) mostVoters(agrees func(*atlas.Proxy) bool) bool {
 	return agreed > len(view.Voters)/2
 }
 
-// review counts this proxy's own answer, since it may be most by itself, and decides.
-func (c *catchUp) review() {
+// Review counts this proxy's own answer, since it may be most by itself, and decides.
+func (c *CatchUp) Review() {
 	c.match(shownAtlas{by: c.env.Self, asked: c.env.Now})
 	c.decide()
 }
 
 // decide works out whether the proxy has caught up.
-func (c *catchUp) decide() {
+func (c *CatchUp) decide() {
 	c.ahead = slices.DeleteFunc(c.ahead, func(shown shownAtlas) bool { return !c.lasts(shown.asked) || c.match(shown) })
 	if c.newcomers.review(c.ledAt); c.newcomers.forgotten {
 		c.done, c.vouched = false, false
@@ -244,19 +252,20 @@ func (c *catchUp) decide() {
 	c.once = c.once || c.done
 }
 
-func (c *catchUp) succeeds(asOf time.Duration) bool {
+func (c *CatchUp) succeeds(asOf time.Duration) bool {
 	return c.vouched && c.lasts(asOf) && len(c.heard) >= min(catchUpPeers, len(c.others()))
 }
 
-// tick takes the presumed leader of the atlas, and whether this proxy holds the lease of one.
-func (c *catchUp) tick(leader object.ProxyID, leads bool) {
+// Tick takes the region's hub, the presumed leader of the atlas, and whether this proxy holds the lease of one.
+func (c *CatchUp) Tick(hub, leader object.ProxyID, leads bool) {
 	now := c.env.Now
+	c.polls.hub = hub
 	if leads {
 		c.asOf = now
 		c.led(now)
-		c.completeAt(now)
+		c.CompleteAt(now)
 	}
-	c.review()
+	c.Review()
 	lastMoment := c.done && c.pollDue(true) && now-c.askedAllAt >= renewEvery // the next turn may come after the lease's end
 	if now-c.askedAt < c.askEvery() && !lastMoment {
 		return
@@ -277,13 +286,13 @@ func (c *catchUp) tick(leader object.ProxyID, leads bool) {
 		p := &c.env.View.Proxies[i]
 		mayLead := p.ID == leader || (!c.done || throughHub) && slices.Contains(c.env.View.Voters, p.ID)
 		if p.ID != c.env.Self && p.State != atlas.Removed && (askAll || mayLead) {
-			ping(c.env, p.ID)
+			c.env.Ping(p.ID)
 		}
 	}
 }
 
 // askEvery is how often the atlas's leader is pinged, or else all its voters.
-func (c *catchUp) askEvery() time.Duration {
+func (c *CatchUp) askEvery() time.Duration {
 	switch {
 	case c.done:
 		return renewEvery
@@ -294,7 +303,7 @@ func (c *catchUp) askEvery() time.Duration {
 }
 
 // pollDue reports whether to ask all proxies now. One that asks through its hub leaves that to the last moment.
-func (c *catchUp) pollDue(throughHub bool) bool {
+func (c *CatchUp) pollDue(throughHub bool) bool {
 	switch now := c.env.Now; {
 	case c.backsOff():
 		return false
@@ -309,7 +318,7 @@ func (c *catchUp) pollDue(throughHub bool) bool {
 
 // backsOff reports whether it is too soon for another poll, after some that did not help. The atlas's few voters
 // do not wait after a start, since all others may be waiting for their election.
-func (c *catchUp) backsOff() bool {
+func (c *CatchUp) backsOff() bool {
 	if c.inVainSince == 0 || !c.once && slices.Contains(c.env.View.Voters, c.env.Self) {
 		return false
 	}
@@ -318,7 +327,7 @@ func (c *catchUp) backsOff() bool {
 
 // mostAgreed takes the time of a poll that has succeeded. It has helped if it was well ahead of the leader's answers,
 // and quick enough to keep a lease. A proxy that has too much to do hears all answers late, and polls add to its work.
-func (c *catchUp) mostAgreed(asked time.Duration) {
+func (c *CatchUp) mostAgreed(asked time.Duration) {
 	c.env.MostAgreed = max(c.env.MostAgreed, asked)
 	if asked-c.ledAt >= 2*renewEvery && c.env.Now-asked < controller.AtlasLease-renewEvery {
 		c.inVainSince = 0
@@ -327,6 +336,15 @@ func (c *catchUp) mostAgreed(asked time.Duration) {
 
 // askAllEvery is how often a proxy that has not caught up asks everybody, at most. In between, and in a large
 // cluster at first, it asks only the atlas's voters, one of which usually leads.
-func (c *catchUp) askAllEvery() time.Duration {
+func (c *CatchUp) askAllEvery() time.Duration {
 	return min(time.Duration(len(c.env.View.Proxies))*askAllGap, 2*renewEvery)
+}
+
+// pingAll asks every proxy for the version of its atlas.
+func (c *CatchUp) pingAll() {
+	for i := range c.env.View.Proxies {
+		if p := &c.env.View.Proxies[i]; p.ID != c.env.Self && p.State != atlas.Removed {
+			c.env.Ping(p.ID)
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package node
+package walltime
 
 import (
 	"time"
@@ -25,17 +25,17 @@ type stepWatch struct {
 	version atlas.Version // of the atlas, at the end of stepToldFor
 }
 
-// KnewTime takes the cluster's time as an earlier run knew it, counted on by a clock that has run since. It is called before the first round.
-func (n *Node) KnewTime(wall object.Millis) {
-	n.steps.wall, n.steps.at = replica.EpochOf(wall, n.env.Now), n.env.Now
+// Knew takes the cluster's time as an earlier run knew it, counted on by a clock that has run since.
+func (c *Clock) Knew(wall object.Millis) {
+	c.steps.wall, c.steps.at = replica.EpochOf(wall, c.env.Now), c.env.Now
 }
 
-func (w *stepWatch) tick(e *env.Env, clocks *clockSync) {
+func (w *stepWatch) tick(e *env.Env, clocks *Clock) {
 	if !clocks.told {
 		return
 	}
 	past := max(e.Past(), e.PastWithStop())
-	date := shelf.DateOf(clocks.wall(), past)
+	date := shelf.DateOf(clocks.Wall(), past)
 	stepped := w.wall != 0 && date-shelf.DateOf(w.wall.At(e.Now), past) > env.StepTolerance
 	switch {
 	case stepped:
@@ -55,8 +55,8 @@ func (w *stepWatch) tick(e *env.Env, clocks *clockSync) {
 	w.at = e.Now
 }
 
-// justStepped is changefeed.Store.JustStepped.
-func justStepped(e *env.Env) bool {
+// JustStepped is changefeed.Store.JustStepped.
+func JustStepped(e *env.Env) bool {
 	const judgedWithin = 5 * time.Second
 	return e.Steady.SteppedTo != 0 && e.Now-e.Steady.Since < judgedWithin
 }

@@ -1,4 +1,4 @@
-package node
+package fence
 
 import (
 	"time"
@@ -9,26 +9,30 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// backing tells the atlas's leader whether most of the roll are in touch with it. If not, they may recover
+// Backing tells the atlas's leader whether most of the roll are in touch with it. If not, they may recover
 // the atlas without its voters, so it must vouch for nothing: see atlas/votes.go.
 //
 // A recovery begins with atlasPollTime in which those that it gives up are silent. That is as long as
 // the backing and the last lease that it allows last together.
-type backing struct {
+type Backing struct {
 	env     *env.Env
 	heardAt []time.Duration // by proxy
 	until   time.Duration
 }
 
-func (b *backing) hear(from object.ProxyID) {
+// NewBacking has heard nobody.
+func NewBacking(e *env.Env) *Backing { return &Backing{env: e} }
+
+// Hear takes any message from a proxy.
+func (b *Backing) Hear(from object.ProxyID) {
 	for int(from) >= len(b.heardAt) {
 		b.heardAt = append(b.heardAt, 0)
 	}
 	b.heardAt[from] = b.env.Now
 }
 
-// holds counts anew only once the last count is a tick old.
-func (b *backing) holds() bool {
+// Holds counts anew only once the last count is a tick old.
+func (b *Backing) Holds() bool {
 	const recount = 50 * time.Millisecond
 	now, view := b.env.Now, b.env.View
 	if !view.NeedsMost() || now < b.until {

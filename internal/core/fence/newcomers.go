@@ -1,4 +1,4 @@
-package node
+package fence
 
 import (
 	"time"
@@ -21,7 +21,7 @@ type Newcomer struct {
 //
 // An atlas that has a leader has every proxy, unless it went back. So all depends on whether this proxy has heard one:
 //
-//   - Until it has, unsure votes wait for Config.DialTime, and for any newcomer that is heard. It takes that one's
+//   - Until it has, unsure votes wait for dialTime, and for any newcomer that is heard. It takes that one's
 //     atlas, and the newcomer is then a witness like any other.
 //   - Afterwards it takes no atlas from outside. Usually its own only lags. But if the leader vouches for an atlas without
 //     the newcomer after that was heard, the cluster has resumed from old disks. This proxy then serves no more.
@@ -37,15 +37,17 @@ type newcomers struct {
 	forgotten  bool   // the atlas has lost heard
 }
 
-func (w *newcomers) meet(who Newcomer) {
-	if view := w.env.View; w.heard == nil && !view.HasKey(who.Key) {
+// Meet reports that a newcomer has dialed this proxy.
+func (c *CatchUp) Meet(who Newcomer) {
+	if w, view := &c.newcomers, c.env.View; w.heard == nil && !view.HasKey(who.Key) {
 		w.heard, w.heardAt, w.generation = &who, w.env.Now, view.Version.Generation()
 	}
 }
 
-// awaited reports whether an inquiry that began at some time must still wait. LedAt is that of catchUp.
-func (w *newcomers) awaited(since, ledAt time.Duration) bool {
-	return ledAt == 0 && w.env.View.Version >= atlas.FirstReplicated && (w.heard != nil || w.env.Now-since < w.dialTime)
+// AwaitsNewcomers reports whether an inquiry that began at some time must still wait.
+func (c *CatchUp) AwaitsNewcomers(since time.Duration) bool {
+	w := &c.newcomers
+	return c.ledAt == 0 && w.env.View.Version >= atlas.FirstReplicated && (w.heard != nil || w.env.Now-since < w.dialTime)
 }
 
 func (w *newcomers) review(ledAt time.Duration) {
@@ -59,20 +61,10 @@ func (w *newcomers) review(ledAt time.Duration) {
 	}
 }
 
-// forgottenName is "" unless the atlas has lost a proxy.
-func (w *newcomers) forgottenName() string {
-	if !w.forgotten {
+// Forgotten names a proxy that the atlas has lost, or is "".
+func (c *CatchUp) Forgotten() string {
+	if !c.newcomers.forgotten {
 		return ""
 	}
-	return w.heard.Name
-}
-
-// Meet reports that a newcomer has dialed this proxy.
-func (n *Node) Meet(who Newcomer) { n.catchUp.newcomers.meet(who) }
-
-// OfferAtlas brings the atlas of a newcomer.
-func (n *Node) OfferAtlas(a *atlas.Atlas) {
-	if n.catchUp.ledAt == 0 && a.Follows(n.env.View.Atlas) {
-		n.adopt(a, 0)
-	}
+	return c.newcomers.heard.Name
 }

@@ -1,11 +1,10 @@
-package node
+package fence
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/fanout"
@@ -26,12 +25,13 @@ import (
 // rollCallPatience is how long the voters of a shelf get, before all proxies are asked. It outlasts any round trip.
 const rollCallPatience = 300 * time.Millisecond
 
-// prover gets proofs for the requests that wait for one. Each is open at the shell, or is the read of a feed
+// Prover gets proofs for the requests that wait for one. Each is open at the shell, or is the read of a feed
 // or the try of a message, and all of those are bounded.
-type prover struct {
-	env      *env.Env
-	replicas *replicaSet
-	catchUp  *catchUp
+type Prover struct {
+	env     *env.Env
+	catchUp *CatchUp
+	// wholeShelf finds a shelf that is led here and has lately heard all its voters, or returns nil.
+	wholeShelf func() *custody.Leader
 
 	// Requests that arrived before asOf have their proof. Wanted is the arrival of the latest that needs one.
 	asOf, wanted time.Duration
@@ -40,6 +40,11 @@ type prover struct {
 	askedAt, polledAt time.Duration
 	pollingSince      time.Duration // the first poll that no proof has followed
 	rollCalls         []rollCall    // unanswered, oldest first, and none older than a second
+}
+
+// NewProver takes the means to both kinds of proof.
+func NewProver(e *env.Env, wholeShelf func() *custody.Leader, c *CatchUp) *Prover {
+	return &Prover{env: e, wholeShelf: wholeShelf, catchUp: c}
 }
 
 // rollCall asks all voters of a shelf for an echo.
@@ -54,10 +59,10 @@ type proofWait struct {
 }
 
 // want has a proof fetched for a request that may come to await it.
-func (p *prover) want(arrived time.Duration) { p.wanted = max(p.wanted, arrived) }
+func (p *Prover) want(arrived time.Duration) { p.wanted = max(p.wanted, arrived) }
 
-// await calls done once a request has its proof, or at the deadline.
-func (p *prover) await(arrived, deadline time.Duration, done func(proved bool)) {
+// Await calls done once a request has its proof, or at the deadline.
+func (p *Prover) Await(arrived, deadline time.Duration, done func(proved bool)) {
 	if arrived < p.asOf {
 		done(true)
 		return
@@ -66,15 +71,15 @@ func (p *prover) await(arrived, deadline time.Duration, done func(proved bool)) 
 	p.waiting = append(p.waiting, proofWait{arrived, deadline, done})
 }
 
-// ask begins a round, so its questions leave after all the requests that are dated earlier.
-func (p *prover) ask() {
+// Ask begins a round, so its questions leave after all the requests that are dated earlier.
+func (p *Prover) Ask() {
 	now := p.env.Now
 	if p.wanted < p.asOf || p.wanted == 0 || p.wanted == now {
 		return
 	}
 	if p.wanted >= p.askedAt {
 		p.askedAt = now
-		if leader := p.replicas.wholeShelf(); leader != nil {
+		if leader := p.wholeShelf(); leader != nil {
 			p.rollCalls = append(p.rollCalls, rollCall{leader, leader.AskAll(), now})
 		}
 	}
@@ -85,11 +90,11 @@ func (p *prover) ask() {
 	}
 }
 
-// giveUpRollCalls is for when a voter may have died.
-func (p *prover) giveUpRollCalls() { p.rollCalls = nil }
+// GiveUpRollCalls is for when a voter may have died.
+func (p *Prover) GiveUpRollCalls() { p.rollCalls = nil }
 
 // pollAt is when all proxies should be asked next, unless a proof comes first.
-func (p *prover) pollAt() (at time.Duration, needed bool) {
+func (p *Prover) pollAt() (at time.Duration, needed bool) {
 	at = p.polledAt + p.catchUp.askAllEvery()/4
 	if p.wanted < p.polledAt { // this only makes up for lost messages
 		at = p.polledAt + p.catchUp.askAllEvery() + rollCallPatience
@@ -103,8 +108,8 @@ func (p *prover) pollAt() (at time.Duration, needed bool) {
 	return at, p.wanted >= max(p.asOf, 1) && (p.wanted >= p.polledAt || len(p.waiting) > 0)
 }
 
-// wake is when ask has something to do, if it will.
-func (p *prover) wake() (at time.Duration, needed bool) {
+// Wake is when ask has something to do, if it will.
+func (p *Prover) Wake() (at time.Duration, needed bool) {
 	at, needed = p.pollAt()
 	if p.wanted >= max(p.asOf, p.askedAt, 1) {
 		return p.wanted + 1, true
@@ -112,8 +117,8 @@ func (p *prover) wake() (at time.Duration, needed bool) {
 	return at, needed
 }
 
-// advance takes the proofs that have come, and ends the waits that they cover.
-func (p *prover) advance() {
+// Advance takes the proofs that have come, and ends the waits that they cover.
+func (p *Prover) Advance() {
 	asOf := max(p.asOf, p.env.MostAgreed)
 	for _, call := range slices.Backward(p.rollCalls) {
 		if call.at > asOf && call.leader.Attests(call.stamp) {
@@ -130,13 +135,13 @@ func (p *prover) advance() {
 	}
 }
 
-// tick ends the waits whose time is up. At a proxy that is out of touch they end early, so that clients go elsewhere.
-func (p *prover) tick(outOfTouch bool) {
+// Tick ends the waits whose time is up. At a proxy that is out of touch they end early, so that clients go elsewhere.
+func (p *Prover) Tick(outOfTouch bool) {
 	now := p.env.Now
-	p.end(false, func(w proofWait) bool { return w.deadline <= now || outOfTouch && now-w.arrived >= cutOffAfter })
+	p.end(false, func(w proofWait) bool { return w.deadline <= now || outOfTouch && now-w.arrived >= CutOffAfter })
 }
 
-func (p *prover) end(proved bool, due func(proofWait) bool) {
+func (p *Prover) end(proved bool, due func(proofWait) bool) {
 	var ended []proofWait
 	p.waiting = slices.DeleteFunc(p.waiting, func(w proofWait) bool {
 		if due(w) {
@@ -149,37 +154,5 @@ func (p *prover) end(proved bool, due func(proofWait) bool) {
 	}
 }
 
-// wholeShelf finds a shelf that is led here and has lately heard all its voters, or returns nil.
-func (r *replicaSet) wholeShelf() *custody.Leader {
-	for _, s := range r.shelves {
-		if s.open() && s.leader.Whole() && !s.group.SuspectsAVoter() {
-			return s.leader
-		}
-	}
-	return nil
-}
-
-// pingAll asks every proxy for the version of its atlas.
-func (c *catchUp) pingAll() {
-	for i := range c.env.View.Proxies {
-		if p := &c.env.View.Proxies[i]; p.ID != c.env.Self && p.State != atlas.Removed {
-			ping(c.env, p.ID)
-		}
-	}
-}
-
 // Unproved is the detail of a failure for want of a proof.
 const Unproved = "too few proxies answer to show that this one has missed no recovery or revocation"
-
-// Prove tells a version of the atlas that this proxy has, and that lacks no recovery or revocation from before the call.
-// It tells 0 if none could be proved in time. A request that is neither an operation nor a command should begin
-// with this, and have its token judged afterwards.
-func (n *Node) Prove(timeout time.Duration, done func(atlas.Version)) {
-	n.prover.await(n.env.Now, n.env.Now+timeout, func(proved bool) {
-		if proved {
-			done(n.env.View.Version)
-		} else {
-			done(0)
-		}
-	})
-}
