@@ -143,10 +143,12 @@ stress: build
 audit:
 	go test -C audit/promises -count 1 -timeout 10m ./...
 
-# Checks each row of audit/PROMISES.md on real clusters. It wants Linux, eight idle cores and about ten minutes.
+# Checks each row of audit/PROMISES.md on real clusters. It wants root, Linux 6.11 on x86-64, and idle cores.
+PROMISES_FLAGS ?= -clocks -mount -earlier bin/.old/$(ROLLING)/fletch -limit 28m
 promises: build
+	@$(MAKE) --no-print-directory bin/.old/$(ROLLING)/fletch
 	go build -C audit/promises -o ../../bin/promise-check .
-	bin/promise-check -fletch bin/fletch $(PROMISES_FLAGS)
+	$(if $(filter -mount,$(PROMISES_FLAGS)),unshare -m) bin/promise-check -fletch bin/fletch $(PROMISES_FLAGS)
 
 # These need Node 20 and Python 3.11. The storefront has a committed bundle of the client, so that building Fletch does not.
 npm = cd clients/typescript && { npm ls >/dev/null 2>&1 || npm ci; } && npm

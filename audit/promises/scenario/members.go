@@ -1,9 +1,11 @@
 package scenario
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
 	"time"
 
@@ -159,22 +161,34 @@ func (c *cluster) install(program string, on ...*rig.Proxy) {
 	}
 }
 
-// raiseVersion ends an upgrade from the first release under load, and kills the atlas's leader as the version rises.
+// newestVersion is the highest cluster version of the program that is checked.
+func (c *cluster) newestVersion() int {
+	var program struct {
+		Newest int `json:"newest_cluster_version"`
+	}
+	said, err := exec.Command(c.run.Fletch, "version", "--json").Output()
+	c.run.need(err == nil && json.Unmarshal(said, &program) == nil, "the program does not tell its version: %s (%v)", said, err)
+	return program.Newest
+}
+
+// raiseVersion ends an upgrade under load, and kills the atlas's leader as the version rises.
 func raiseVersion(r *Run) {
 	o := size(3, 2)
 	o.Fletch = r.Earlier
 	c := r.start(o)
 	l := c.startLoad(100)
 	c.blameFromNow("OPS-16")
-	const raise = "/v1/cluster-versions/2/raise"
+	was, newest := c.status().ClusterVersion, c.newestVersion()
+	r.need(was < newest, "the earlier program has no earlier cluster version")
+	raise := fmt.Sprintf("/v1/cluster-versions/%d/raise", newest)
 	proxies := shuffled(c.Members())
 	last, upgraded := proxies[0], proxies[1]
 	c.install(r.Fletch, proxies[1:]...)
 	reply := upgraded.Do("POST", raise, "")
 	c.demand("OPS-16", "a raise beside an old proxy", reply.Answer, 400, last.Name)
 	c.install(r.Fletch, last)
-	c.demand("OPS-16", "a feed at version 1", upgraded.Do("PUT", "/v1/feeds/all", `{"prefix":""}`).Answer, 400, "version")
-	c.demand("OPS-16", "a new builtin at version 1", upgraded.Do("PUT", "/v1/procedures/dealer", dealer).Answer, 400, "version")
+	now := c.status().ClusterVersion
+	r.Check("OPS-16", now == was, "the version went from %d to %d with no command", was, now)
 
 	r.until(patience, func() bool {
 		reply = upgraded.Do("POST", raise, "")
@@ -186,7 +200,7 @@ func raiseVersion(r *Run) {
 	c.startAll(leader...)
 	c.weather(15 * time.Second)
 	c.becomesWhole("the raise")
-	c.demand("OPS-16", "a new builtin at version 2", upgraded.Do("PUT", "/v1/procedures/dealer", dealer).Answer, 200)
+	r.Check("OPS-16", r.until(patience, func() bool { return c.status().ClusterVersion == newest }), "the version has not risen to %d", newest)
 
 	last.Terminate()
 	last.Program, last.Doomed = r.Earlier, true

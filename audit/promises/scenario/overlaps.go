@@ -150,7 +150,7 @@ func joinsDuringRecovery(r *Run) { joinsAroundRecovery(r, true) }
 func joinsAroundRecovery(r *Run, early bool) {
 	c := r.start(size(5, 3))
 	c.spread(3)
-	status, founders := c.status(), len(c.All())
+	status, founders := c.steadyStatus(), len(c.All())
 	dead := c.Named(status.Shelves[0].Voters...)[:4]
 	dead = append(dead, rig.Without(c.atlasMajority(), dead...)...) // seven at most, so most of the roll is left
 	rig.Kill(dead...)

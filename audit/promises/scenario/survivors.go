@@ -96,7 +96,7 @@ func newerDisk(r *Run) {
 	d.expectLastWrites()
 }
 
-// lossInAnUpgrade follows docs/recovery.md from the first release, which has begun a recovery of its own.
+// lossInAnUpgrade upgrades a cluster whose earlier release has begun a recovery.
 func lossInAnUpgrade(r *Run) {
 	o := size(5, 2, "--replicas", "3", "--placement", "pull")
 	o.Fletch = r.Earlier
@@ -108,7 +108,7 @@ func lossInAnUpgrade(r *Run) {
 	d.CommandFor(3*time.Second, d.first(), recoverAll...)
 
 	d.Fletch = r.Fletch
-	survivor := d.Named(d.Voters...) // goes first, so that the first release cannot end its recovery
+	survivor := d.Named(d.Voters...) // goes first, so that the earlier release cannot end its recovery
 	for _, p := range append(survivor, rig.Without(d.Members(), survivor...)...) {
 		objection, _ := d.Command(p, "safe-to-stop")
 		p.Terminate()
@@ -123,7 +123,7 @@ func lossInAnUpgrade(r *Run) {
 	for _, p := range d.majority {
 		d.operate("remove", "--force", p.Name)
 	}
-	d.operate("raise-version", "2")
+	d.operate("raise-version", fmt.Sprint(d.newestVersion()))
 	d.operate(recoverAll...)
 	d.expectLastWrites()
 }

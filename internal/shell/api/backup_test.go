@@ -7,6 +7,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
@@ -128,5 +129,21 @@ func TestASetupThatCannotBeAddedWholeIsRefused(t *testing.T) {
 		h.expect(h.send("PUT /v1/restores/r", "{}"), 200, "closing")
 		h.edit(func(a *atlas.Atlas) { a.BeginLoading(1) })
 		h.expect(h.send("POST /v1/restores/r/finish", string(setup)), 400, want)
+	}
+}
+
+// A proxy of the last release could not read the field, and may still be a replica.
+func TestARestoreKeepsByUserOnlyFromItsClusterVersion(t *testing.T) {
+	const line = `{"key":"a","value":1,"follow_ups":[{"id":"019b8c1e-7a40-7c3e-9d52-6f1b0c8e4a77","procedure":"m.f","write":["a"],"allowance":8,"caller":9,"by_user":true}]}`
+	for version, want := range map[format.Version]bool{object.ByUserSince - 1: false, object.ByUserSince: true} {
+		h := start(t, Config{})
+		h.expect(h.send("PUT /v1/restores/r", `{"highest_version":7}`), 200, "")
+		h.edit(func(a *atlas.Atlas) { a.Format = format.At(version); a.BeginLoading(1) })
+		h.expect(h.send("POST /v1/restores/r/objects", line, "Content-Type: application/jsonl"), 200, `"objects":1`)
+		h.mu.Lock()
+		if f := h.restored[0].FollowUps[0]; f.ByUser != want || f.Caller != 9 {
+			t.Errorf("at version %d the core gets %+v", version, f)
+		}
+		h.mu.Unlock()
 	}
 }
