@@ -9,12 +9,30 @@ A file tells what was known when it was written, and points forward where later 
 [docs/performance.md](../docs/performance.md) instead. "The design" is the plan from which the project began;
 [the-bounds](the-bounds.md#where-the-code-departs-from-its-first-design) lists where the code departs from it.
 
+## Ten decisions
+Read these first. Most of the rest follows from them.
+
+| | The choice | Its price |
+|---|---|---|
+| [a-group-on-each-proxy](a-group-on-each-proxy.md) | Each proxy leads one Raft log, and an operation's objects are brought to one log, so there is no two-phase commit | Objects must move, and never be in two places |
+| [placement](placement.md) | Operations visit a busy object, and quiet objects come to it | One holder bounds a sale, and far buyers pay a round trip |
+| [express-parcels](express-parcels.md) | An object may leave before its departure has committed, so a checkout in one region waits for one commit | A new leader must hear from its shelf's partners before it serves |
+| [couriers](couriers.md) | A replica on the way back completes the commit, and passes the answer on | About a sixth more CPU where most operations are remote |
+| [receipts](receipts.md) | An outcome is kept with its object, but a hot object leaves its older ones behind | A retry may have to ask the shelves that the object has left |
+| [witnesses](witnesses.md) | Other proxies keep word of commits, so voters whose disks all went back stop, and do not forget | An answer waits for a proxy outside its shelf |
+| [admission](admission.md) | Excess is refused at the proxy where it arrives, by a window for each holder | Origins must estimate a holder's room. It took [several designs](#surviving-overload) |
+| [one-thread](one-thread.md) | A proxy's core and shell share one processor, since waking a thread costs more than a round | Whatever is slow must be moved aside by hand |
+| [freezing-formats](freezing-formats.md) | Formats only grow, and golden files pin each release's | Old fields stay for good, though [old behaviour does not](one-protocol.md) |
+| [simulator](simulator.md) | The core is deterministic, so a seed replays any fault | It has no goroutines, clocks or I/O, and the shell needs other tests |
+
 ## Bugs
-Each bug that has been found since 52a7f88 has a file here, `bug-NN-name.md`, and `make bugs` lists them with their states. A review of 52a7f88 found those up to 85.
+Each bug that has been found since 52a7f88 has a file in [bugs/](bugs), and `make bugs` lists them with their states. A review of 52a7f88 found those up to 85.
 Testers and the fixing found those from 100 on. [early-bugs](bugs/early-bugs.md) has the earlier ones, and the README describes [those that are open](../README.md#known-issues).
 [what-correctness-cost](runs/what-correctness-cost.md) measures their fixes together. [changed-tests](changed-tests.md) says which tests have changed, and what each no longer demands.
 
 ## Where it began, and where it stands
+Measurements are in [runs/](runs).
+
 | | |
 |---|---|
 | [baseline](runs/baseline.md) | the first commit on which a checkout worked, and its figures |
@@ -114,6 +132,7 @@ These were written after the fact.
 | [backups](backups.md) | a cut by markers that messages carry, and a restore that serves nothing until it is whole |
 | [freezing-formats](freezing-formats.md) | a draft named by its golden files, and tests against the real first release |
 | [upgrades](upgrades.md) | formats that only grow, a cluster version that rises in two steps, and where a test gets its second release |
+| [one-protocol](one-protocol.md) | running at version 3 on older data, and what keeps a mistaken upgrade from stopping a cluster |
 | [changing-voters](changing-voters.md) | how a write was lost, and who may erase a replica |
 | [wrong-clocks](wrong-clocks.md) | remembering which IDs are too old, when clocks have jumped |
 | [settled](settled.md) | when an operator may take the next proxy down |
