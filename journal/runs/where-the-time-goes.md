@@ -5,3 +5,78 @@
 
 **On 400 real proxies, which stages make up a typical checkout and the slowest 1%, and what are the proxies doing meanwhile?**
 One run answers that before the holder and the client path are rebuilt, and one more afterwards. The fleet is the smallest that [the lab's rule](../../lab/README.md#over-many-machines) allows.
+
+## At 96c9bee0, before that work
+One run, with 400 proxies in 40 regions on 160 rented machines of six or eight cores, and 93 more for the load and its 300,000 watchers. It had TLS, shoppers' JWTs, fsync and the world's delays, and cost 171 core-hours.
+All 44 million operations were answered, and the history passed its check. The sale runs in phases 2 to 4, and its holder is killed in phase 3.
+
+```sh
+bin/fletch-lab node workloads/record-sale.json --seed 9801 --trace-share 0.03 --machines 254 --generators 93 --watcher-generators 30 …
+bin/fletch-lab time journal/runs/reports/time/record-sale-400-96c9bee0.json.gz
+```
+
+| | Measured | The limit | Times the limit |
+|---|---|---|---|
+| A typical checkout in the sale | 66 ms | 20 | 3.3 |
+| The same outside it | 43 to 44 | 20 | 2.2 |
+| Checkouts' p99 in the sale | 487; 530 with the kill; 427 after it | 250 | 1.7 to 2.1 |
+| The same outside it | 301 and 264 | 185 | 1.4 to 1.6 |
+| Processor time for an operation, in the sale | 606 to 620 µs | 153 | 4.0 |
+
+A wait's limit is one round trip of `world.json`: to the event's region, or for a local event to the nearest other one, where the second copy must be. The figure is that quantile of those trips over the phase's checkouts.
+It allows nothing for a sync, or for the 2 ms between two of these machines. The limit of processor time is that of [the floors](../costs-and-floors.md), which leave out watchers.
+
+The stages are those of [a trace](../../docs/monitoring.md#traces). *Typical* is the mean of the tenth around the median. The proxies are ranked by the p99 of their requests that had a holder in their own region.
+
+| Phase | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Offered; answered, a second | 239835; 238772 | 499908; 498130 | 499921; 500128 | 499814; 499918 | 219951; 223352 |
+| Never answered | 0 | 0 | 0 | 0 | 0 |
+| Shoppers' checkouts: median; p99, ms | 43.8; 300.5 | 66.5; 487.3 | 66.8; 529.7 | 64.0; 427.1 | 42.6; 263.6 |
+| The generator's lateness: median; p99, ms | 0.1; 11.8 | 0.2; 25.2 | 0.1; 11.3 | 0.1; 27.2 | 0.1; 3.8 |
+| Processor time for an operation, µs | 967 | 606 | 620 | 618 | 1101 |
+| Traced checkouts | 9339 | 30797 | 30514 | 30659 | 6716 |
+| **Their answered attempt: typical; slowest 1%, ms** | 38.9; 399.3 | 59.1; 546.9 | 61.5; 701.2 | 59.5; 567.1 | 40.1; 373.2 |
+| `commit` | 30.4; 44.5 | 40.3; 69.0 | 40.8; 58.3 | 40.0; 65.0 | 30.2; 30.8 |
+| `travel` | 7.5; 175.5 | 17.3; 292.1 | 19.1; 255.9 | 17.9; 248.2 | 9.2; 75.3 |
+| `travel by courier` | 0.0; 126.0 | 0.0; 76.8 | 0.0; 48.2 | 0.0; 35.5 | 0.0; 87.6 |
+| `read` | 0.0; 0.0 | 0.0; 0.0 | 0.0; 25.1 | 0.0; 150.0 | 0.0; 155.4 |
+| `wait in queue` | 0.0; 0.1 | 0.0; 24.1 | 0.0; 148.0 | 0.0; 2.7 | 0.0; 0.6 |
+| `accept` | 0.4; 17.5 | 1.2; 21.0 | 1.4; 9.0 | 1.3; 26.9 | 0.5; 2.0 |
+| `unanswered try` | 0.0; 13.4 | 0.0; 1.7 | 0.0; 116.4 | 0.0; 4.5 | 0.0; 0.0 |
+| `move out` | 0.0; 12.6 | 0.0; 40.4 | 0.0; 25.4 | 0.0; 15.0 | 0.0; 13.3 |
+| `move in` | 0.3; 4.0 | 0.2; 13.1 | 0.1; 8.9 | 0.1; 4.0 | 0.0; 7.4 |
+| `wait for holder` | 0.0; 4.0 | 0.0; 4.3 | 0.0; 1.9 | 0.0; 11.5 | 0.0; 0.0 |
+| `replay receipt` | 0.2; 1.4 | 0.0; 1.3 | 0.0; 3.8 | 0.0; 3.1 | 0.0; 0.4 |
+| `run` | 0.1; 0.1 | 0.1; 0.0 | 0.1; 0.0 | 0.1; 0.0 | 0.1; 0.0 |
+| `wait for window` | 0.0; 0.0 | 0.0; 2.5 | 0.0; 0.0 | 0.0; 0.0 | 0.0; 0.0 |
+| `wait to run` | 0.0; 0.0 | 0.0; 0.4 | 0.0; 0.4 | 0.0; 0.7 | 0.0; 0.0 |
+| `route` | 0.0; 0.0 | 0.0; 0.0 | 0.0; 0.0 | 0.0; 0.1 | 0.0; 0.3 |
+| Where the slowest stayed longest, ms | osaka-3, 14.1 | osaka-4, 91.5 | osaka-8, 200.6 | osaka-8, 22.9 | bogota-4, 12.5 |
+| **A proxy's regional p99: half; 90%; last, ms** | 84.3; 151.9; 1026.4 | 122.3; 290.4; 897.8 | 177.9; 454.8; 1082.5 | 207.5; 425.7; 1516.6 | 77.1; 160.3; 451.9 |
+| Cores computing: the first 90%; the last 10%; the highest | 0.40; 0.36; 0.59 at buenos-aires-10 | 0.53; 0.54; 1.78 at osaka-4 | 0.54; 0.59; 1.34 at osaka-8 | 0.55; 0.54; 1.31 at osaka-8 | 0.42; 0.43; 0.66 at delhi-4 |
+| Cores in the kernel, for sockets and files | 0.18; 0.19; 0.27 at santiago-5 | 0.22; 0.25; 0.50 at osaka-4 | 0.23; 0.29; 0.46 at osaka-5 | 0.22; 0.25; 0.45 at osaka-5 | 0.19; 0.21; 0.29 at jakarta-4 |
+| Threads that wait for a core | 0.27; 0.43; 1.18 at virginia-2 | 0.66; 1.08; 1.94 at seoul-1 | 0.65; 1.29; 1.80 at virginia-1 | 0.64; 1.18; 2.05 at madrid-1 | 0.24; 0.35; 0.65 at ohio-3 |
+| The serial thread is busy | 0.21; 0.24; 0.33 at bangkok-10 | 0.34; 0.40; 0.98 at osaka-4 | 0.37; 0.46; 0.77 at osaka-8 | 0.37; 0.45; 0.71 at osaka-8 | 0.26; 0.28; 0.40 at warsaw-1 |
+| A sync is under way | 0.67; 0.79; 0.93 at los-angeles-4 | 0.80; 0.77; 0.93 at los-angeles-4 | 0.80; 0.78; 0.92 at tel-aviv-3 | 0.81; 0.78; 0.91 at tel-aviv-1 | 0.72; 0.75; 0.93 at dubai-5 |
+| Stolen by the host | 0.20; 0.43; 0.73 at taipei-4 | 0.15; 0.27; 0.75 at taipei-4 | 0.13; 0.18; 0.70 at taipei-4 | 0.12; 0.21; 0.70 at tel-aviv-3 | 0.13; 0.16; 0.68 at tel-aviv-3 |
+
+### What it shows
+**The fleet mostly waits.** Nine proxies in ten compute for half a core and spend a fifth of one in the kernel, of the 2.4 that each has. A procedure is 0.1 ms of a checkout's 59.
+The rest is 40 ms of commit, where the network needs 20, and 17 ms of travel inside a region, which includes the witness. A sync is under way at each proxy for four fifths of the time, so an entry usually waits for the one before it, at each of the disks in its way.
+Threads also wait for a core about as long as they run. So a typical checkout needs fewer syncs and wake-ups in series, and not cheaper code.
+
+**The last ones were last for four reasons.**
+
+| | How it shows |
+|---|---|
+| Distance | Travel is 369 of the slowest checkouts' 547 ms in phase 2, against round trips of 250 |
+| More work | The holder's thread is 98% busy, and the slowest spend 92 ms there. Checkouts pass its queue, so holds pay: their p99 is 5.1 s, and 8.0 s with the kill. Their longest wait, 15.5 s, misses the goal of 10 |
+| A fault | In phase 3 the slowest lose 116 ms to a try at the dead holder, and 148 in its successor's queue |
+| Slower machines | The 93 proxies whose hosts took over a quarter of their time had a regional p99 of 193 ms, against 110 to 121 for the others. The six last in phase 2 were two on a machine that lost 75%, two of their neighbours, the holder's neighbour, and one that lost 27% |
+
+In phases 4 and 5 the slowest also spend 150 ms in `read`. That is probably the early rejection of a checkout whose block has sold out, which reads across the world first. Shoppers' figures leave rejections out, and traces do not.
+
+**The traces flatter.** They time the attempt that was answered, from when its proxy read it. A shopper's median is 5 to 7 ms longer in the sale, and the generator was late by up to 27 ms at p99.
+
+Three runs of d5a93777 left up to 119,098 operations unanswered. The windows have been [rebuilt](../true-windows.md) since, but these were other hosts, so one run does not show how much of the gain is theirs.
