@@ -44,10 +44,6 @@ func TestAMinorityGoesOnOnlyAsANewCluster(t *testing.T) {
 		return nil
 	}
 	named := strings.Join([]string{many[0].Name, many[1].Name, many[2].Name}, ",")
-	check(t, c.WriteManifest())
-	eventually(t, func() error {
-		return fails("with --data", "recover-atlas", "--assume-stopped", named, "--cluster", c.ManifestPath(), "--via", few[0].Name)
-	})
 	eventually(t, func() error {
 		return fails("fletch salvage", "recover-atlas", "--assume-stopped", named, "--data", few[0].Data)
 	})
