@@ -21,7 +21,7 @@ type desk struct {
 	input  [headBytes]byte
 	// These are of the ordinary request that it has parsed.
 	route             *route
-	param, head, body []byte
+	param, text, body []byte
 }
 
 var desks = sync.Pool{New: func() any {
@@ -63,7 +63,7 @@ func (d *desk) parse(s *Server, c *conn, input []byte) (ordinary bool) {
 	case len(h.Host()) == 0 || bytes.IndexByte(h.Host(), '@') >= 0 || !bytes.HasPrefix(h.RequestURI(), []byte("/v1/")):
 	default:
 		d.route, d.param = s.find(h.Method(), d.uri.PathOriginal())
-		d.head, d.body = input[:len(input)-body], input[len(input)-body:]
+		d.text, d.body = input, input[len(input)-body:]
 		return d.route != nil && d.route.meter.operation != "" && (body == 0 || d.route.method != http.MethodGet)
 	}
 	return false
@@ -74,9 +74,11 @@ func (d *desk) parseHead(c *conn, input []byte) error {
 	d.source.Reset(input)
 	d.reader.Reset(&d.source)
 	h := &d.ctx.Request.Header
+	h.EnableNormalizing()
 	if err := h.Read(d.reader); err != nil {
 		return err
 	}
+	h.DisableNormalizing() // the names that are looked up are normal already
 	err := d.uri.Parse(h.Host(), h.RequestURI())
 	d.ctx.Request.SetURI(&d.uri)
 	return err
@@ -89,9 +91,9 @@ func (d *desk) write(to io.Writer) error {
 
 // pause is what an exchange keeps of its desk while it waits for the core.
 type pause struct {
-	// saved has a line for each name and each value of the answer's headers so far, and from head on the request's head.
-	saved []byte
-	head  int
+	// saved has a line for each name and each value of the answer's headers so far.
+	saved   []byte
+	request []byte // which its passage keeps
 	// desk is set from the end of the pause until the request is recalled.
 	desk *desk
 }
@@ -101,7 +103,7 @@ func (x *exchange) beginPause(request []byte) {
 	for name, value := range x.Response.Header.All() {
 		saved = append(append(append(append(saved, name...), '\n'), value...), '\n')
 	}
-	x.pause = pause{saved: append(saved, request...), head: len(saved)}
+	x.pause = pause{saved: saved, request: request}
 	scratches.Put(x.scratch)
 	x.RequestCtx, x.scratch, x.param, x.chunks = nil, nil, nil, nil
 }
@@ -110,7 +112,7 @@ func (x *exchange) beginPause(request []byte) {
 func (x *exchange) endPause(d *desk) {
 	x.RequestCtx, x.scratch, x.pause.desk = &d.ctx, scratches.Get().(*scratch), d
 	x.Request.Header.SetMethod(x.route.method)
-	for lines := x.pause.saved[:x.pause.head]; len(lines) > 0; {
+	for lines := x.pause.saved; len(lines) > 0; {
 		var name, value []byte
 		name, lines, _ = bytes.Cut(lines, []byte{'\n'})
 		value, lines, _ = bytes.Cut(lines, []byte{'\n'})
@@ -122,7 +124,7 @@ func (x *exchange) endPause(d *desk) {
 func (x *exchange) recall() {
 	if d := x.pause.desk; d != nil {
 		x.pause.desk = nil
-		_ = d.parseHead(x.conn, x.pause.saved[x.pause.head:]) // it has been parsed before
+		_ = d.parseHead(x.conn, x.pause.request) // it has been parsed before
 		x.param, _ = x.route.match(d.uri.PathOriginal())
 	}
 }

@@ -126,7 +126,10 @@ func (x *exchange) refusalAtGate(retryAfter time.Duration) *problem.Problem {
 
 // priorityOf is the declared priority of the procedure that a request calls, or else the usual.
 func (s *Server) priorityOf(x *exchange, usual object.Priority) object.Priority {
-	if declared, is := s.rules.Current().Priorities[x.Name()]; is && bytes.HasPrefix(x.URI().PathOriginal(), []byte("/v1/call/")) {
+	if x.route == nil || x.route.meter.operation != "call" {
+		return usual
+	}
+	if declared, is := s.rules.Current().Priorities[x.Name()]; is {
 		return declared
 	}
 	return usual

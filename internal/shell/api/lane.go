@@ -34,7 +34,7 @@ func (l *lane) offer(d *desk, read *admit.Visit) {
 	l.conn.begin()
 	text, whole := l.stream.Request()
 	if whole && d.parse(l.server, l.conn, text) {
-		l.queue(d, read.For(l), func() []byte { return text })
+		l.queue(d, read.For(l))
 		return
 	}
 	p := problem.Misdirected.Because("HTTP/2 carries only reads, writes, calls and transactions, with a head of up to 4 KiB and a body of up to 8 KiB; send this by HTTP/1.1")

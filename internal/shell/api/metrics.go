@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -67,18 +68,22 @@ func (m *metrics) observePhases(answer *node.Answer, wait time.Duration) {
 	m.commit.Observe(answer.Commit.Seconds())
 }
 
-// meter measures one kind of request, with no look-up of labels for a success.
+// meter measures one kind of request, with no look-up of labels for a success or a 429.
 type meter struct {
 	// operation is the kind, if such requests are operations on objects.
 	operation string
 	requests  *prometheus.CounterVec
 	successes prometheus.Counter
+	refusals  func() prometheus.Counter
 	waits     prometheus.Observer
 }
 
 func (m *metrics) meter(kind string) *meter {
 	requests := m.requests.MustCurryWith(prometheus.Labels{"kind": kind})
-	return &meter{requests: requests, successes: requests.WithLabelValues("200"), waits: m.waits.WithLabelValues(kind)}
+	return &meter{
+		requests: requests, successes: requests.WithLabelValues("200"), waits: m.waits.WithLabelValues(kind),
+		refusals: sync.OnceValue(func() prometheus.Counter { return requests.WithLabelValues("429") }),
+	}
 }
 
 func (m *metrics) operationMeter(kind string) *meter {
@@ -89,9 +94,12 @@ func (m *metrics) operationMeter(kind string) *meter {
 
 func (m *meter) observe(status int, wait time.Duration) {
 	m.waits.Observe(wait.Seconds())
-	if status == http.StatusOK {
+	switch status {
+	case http.StatusOK:
 		m.successes.Inc()
-	} else {
+	case http.StatusTooManyRequests:
+		m.refusals().Inc()
+	default:
 		m.requests.WithLabelValues(strconv.Itoa(status)).Inc()
 	}
 }

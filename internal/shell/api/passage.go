@@ -18,8 +18,8 @@ type passage struct {
 	conn   *conn
 	// deliver sends the answer that a desk has. The passage is then free.
 	deliver func(*desk)
-	// held is the request that waits at the gate, and waiting the one that the core has.
-	held    []byte
+	// text is the request under way, and waiting its exchange while the core has it.
+	text    []byte
 	waiting *exchange
 	replied func()
 }
@@ -29,8 +29,8 @@ func (p *passage) open(s *Server, c *conn, deliver func(*desk)) {
 	*p = passage{server: s, conn: c, deliver: deliver, replied: func() { s.crew.Do(answer) }}
 }
 
-// queue refuses a request that has been parsed and may not start yet, or puts it in line. Keep returns its text, for that long.
-func (p *passage) queue(d *desk, read *admit.Visit, keep func() []byte) {
+// queue refuses a request that has been parsed and may not start yet, or puts it in line.
+func (p *passage) queue(d *desk, read *admit.Visit) {
 	s, x := p.server, p.newExchange(d)
 	claim := s.claimOf(x)
 	if retryAfter, refused := s.gate.TurnsAway(read, claim); refused {
@@ -40,15 +40,14 @@ func (p *passage) queue(d *desk, read *admit.Visit, keep func() []byte) {
 	_ = x.parseTimeout() // a bad one is reported when the request starts
 	timeout := x.Timeout
 	s.release(x)
-	p.held = keep()
+	p.keep(d)
 	p.conn.Socket.Rest()
 	s.gate.Wait(read, claim, timeout)
 }
 
 // resume starts or refuses the request that has waited in line.
 func (p *passage) resume(d *desk, v *admit.Visit) {
-	d.parse(p.server, p.conn, p.held) // it has been parsed before
-	p.held = nil
+	d.parse(p.server, p.conn, p.text) // it has been parsed before
 	x := p.newExchange(d)
 	x.Arrived = p.conn.began
 	x.Waited = time.Since(x.Arrived)
@@ -56,6 +55,15 @@ func (p *passage) resume(d *desk, v *admit.Visit) {
 		p.start(d, x)
 	} else {
 		p.refuse(d, x, v.RetryAfter)
+	}
+}
+
+// keep copies a request that is about to lose its desk, unless it lies elsewhere.
+func (p *passage) keep(d *desk) {
+	if &d.text[0] == &d.input[0] {
+		p.text = append(p.text[:0], d.text...)
+	} else {
+		p.text = d.text
 	}
 }
 
@@ -74,7 +82,8 @@ func (p *passage) start(d *desk, x *exchange) {
 		p.send(d, x, refusal)
 	case s.objects.CanStart(&x.incoming) && p.conn.Commit():
 		p.conn.Socket.Rest()
-		x.beginPause(d.head)
+		p.keep(d)
+		x.beginPause(p.text)
 		p.waiting = x
 		s.objects.Start(&x.incoming, p.replied)
 	default:

@@ -167,7 +167,7 @@ func (p *post) read(d *desk, v *admit.Visit) {
 	if s.gate.Enters(v) {
 		p.start(d, p.newExchange(d))
 	} else {
-		p.queue(d, v, func() []byte { return bytes.Clone(input) })
+		p.queue(d, v)
 	}
 }
 

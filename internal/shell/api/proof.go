@@ -57,8 +57,11 @@ func (x *exchange) tellOwnTime(now object.Millis) {
 // correctDate tells the time to a caller whose write may have failed for its ID's date.
 // She has dated that by some earlier answer, and would go on so, since none of her writes succeeds.
 func (s *Server) correctDate(x *exchange, p *problem.Problem) {
+	if x.Token == nil {
+		return
+	}
 	id, given, _ := x.GivenID()
-	if !given || x.Token == nil {
+	if !given {
 		return
 	}
 	if now := s.clock.Now(); p.Status == http.StatusBadRequest || p.Status == http.StatusGone || id.Time() > now+object.MaxLead {
