@@ -153,6 +153,7 @@ These were written after the fact.
 | [oldest-first](oldest-first.md) | why a quick failover shut the windows; serving the refused by age; why checkouts lost to holds |
 | [the-cliff](the-cliff.md) | why a proxy fell over at two thirds of its core |
 | [the-gate](the-gate.md) | bounding the time that clients take, in place of the door's quotas; what a refusal really costs |
+| [trunks](trunks.md), [the-client-path](the-client-path.md) | HTTP/2 for operations; what a request costs before the core, and how an operator gets past a crowd |
 | [the-door-before-the-token](the-door-before-the-token.md) | why a new JWT waits before it is checked |
 | [true-windows](true-windows.md) | windows that go by the whole wait, and retries on news of a loss in place of timers and a budget |
 | [clients-under-overload](clients-under-overload.md) | waiting for a turn, and holding back only what would be refused |

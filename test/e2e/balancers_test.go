@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -15,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -361,6 +364,10 @@ func TestTheShippedBalancersKeepRefusalsAndCarryManyWatches(t *testing.T) {
 	site.EnableHTTP2 = true
 	site.StartTLS()
 	t.Cleanup(site.Close)
+	t.Run("trunks", func(t *testing.T) {
+		config := shipped(t, "haproxy.cfg", hostOf(first.URL), hostOf(second.URL), filepath.Join(first.Data, "ca.pem"), site.TLS.Certificates[0])
+		useTrunks(t, "https://"+startHAProxy(t, strings.Replace(config, "# use_backend", "use_backend", 1)), c.Token, site.Client())
+	})
 	for name, startIt := range shippedBalancers {
 		t.Run(name, func(t *testing.T) {
 			url := "https://" + startIt(t, shipped(t, name, hostOf(first.URL), hostOf(second.URL), filepath.Join(first.Data, "ca.pem"), site.TLS.Certificates[0]))
@@ -403,6 +410,30 @@ func TestTheShippedBalancersKeepRefusalsAndCarryManyWatches(t *testing.T) {
 }
 
 // The header of the shipped files is a promise, also for a connection that has been used before.
+// useTrunks has values of all sizes written and read at once, through a balancer that speaks HTTP/2 to the proxies.
+func useTrunks(t *testing.T, url, token string, browser *http.Client) {
+	request, err := http.NewRequestWithContext(within(t), "GET", url+"/v1/objects/a", strings.NewReader("a body"))
+	check(t, err)
+	response, err := browser.Do(request)
+	check(t, err)
+	if check(t, response.Body.Close()); response.StatusCode != http.StatusMisdirectedRequest {
+		t.Fatalf("what only a trunk answers with 421 gets %s", response.Status)
+	}
+	behind := connect(t, client.Config{URLs: []string{url}, Token: token, Transport: browser.Transport, Timeout: longestWait})
+	var writers sync.WaitGroup
+	for size := 1; size < 250_000; size += 1 + size/2 {
+		writers.Go(func() {
+			key, want, got := fmt.Sprint("trunk/", size), strings.Repeat("x", size), ""
+			_, err := behind.Put(within(t), key, want)
+			stored, unread := behind.Get(within(t), key)
+			if err := cmp.Or(err, unread, json.Unmarshal(stored.Value, &got)); err != nil || got != want {
+				t.Errorf("of %d bytes, %d came back: %v", size, len(got), err)
+			}
+		})
+	}
+	writers.Wait()
+}
+
 func TestTheShippedBalancersSendNoRequestTwice(t *testing.T) {
 	t.Parallel()
 	for name, startIt := range shippedBalancers {
