@@ -50,6 +50,9 @@ type Config struct {
 	// never learns the holders. Turn it on in a service that makes many. See
 	// journal/fewer-packets.md, whose figures are from when reads went by a lease (bug 8).
 	Direct bool
+	// Operator lets new connections go before a crowd's at a full proxy, if Token has the scope admin or monitor.
+	// It is for commands and dashboards, which need few. An eavesdropper can tell them from others.
+	Operator bool
 }
 
 // Client talks to a cluster. It is safe for concurrent use.
@@ -72,6 +75,9 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	if config.Transport == nil {
+		if config.Operator {
+			config.TLS = withPass(config.TLS, config.Token)
+		}
 		transport := newTransport(config.TLS)
 		if config.CAFile != "" {
 			if err := followTrustFile(transport, config.CAFile, time.Second); err != nil {

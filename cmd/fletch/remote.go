@@ -54,7 +54,7 @@ func withCluster(cmd *cobra.Command, run action) *remote {
 }
 
 func (r *remote) connect() (*client.Client, error) {
-	config := client.Config{Token: os.Getenv("FLETCH_TOKEN"), CAFile: r.trustFile(), Timeout: r.timeout}
+	config := client.Config{Token: os.Getenv("FLETCH_TOKEN"), CAFile: r.trustFile(), Timeout: r.timeout, Operator: true}
 	if urls := r.givenURLs(); urls != "" {
 		config.URLs = strings.Split(urls, ",")
 	} else if r.urls != "" {

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -59,6 +60,7 @@ func (s *Server) handshake(c *conn) error {
 	if err := c.Socket.Await(); err != nil {
 		return err
 	}
+	c.HasPass = s.showsPass(c)
 	if err := s.conns.Lobby.Enter(&c.Connection, s.gate); err != nil {
 		if errors.Is(err, admit.ErrNoRoom) {
 			s.conns.TurnedAway.Add(1)
@@ -71,6 +73,15 @@ func (s *Server) handshake(c *conn) error {
 	err := secure.Handshake()
 	c.Socket.Swallowed = 0
 	return err
+}
+
+var hellos = sync.Pool{New: func() any { return new([4 << 10]byte) }}
+
+// showsPass looks into a hello, and leaves it in the kernel. It parses nothing, since only an operator knows what to put there.
+func (s *Server) showsPass(c *conn) bool {
+	hello := hellos.Get().(*[4 << 10]byte)
+	defer hellos.Put(hello)
+	return s.auth.HasPass(hello[:rawio.Peek(c.Socket.Conn, hello[:])])
 }
 
 func (s *Server) park(c *conn) {

@@ -56,3 +56,9 @@ func call(trap, fd uintptr, p []byte, flags uintptr) (int, error) {
 		}
 	}
 }
+
+func hasHungUp(fd uintptr) bool {
+	asked, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLRDHUP}, unix.Timespec{}
+	ready, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	return errno == 0 && ready > 0
+}

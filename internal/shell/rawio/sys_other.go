@@ -50,3 +50,5 @@ func BypassCache(uintptr) {}
 
 // Close does nothing.
 func (*Ring) Close() error { return nil }
+
+func hasHungUp(uintptr) bool { return false }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
 // Connection is what admission knows of a client's connection, whatever its protocol.
@@ -15,6 +16,8 @@ import (
 type Connection struct {
 	Socket  Socket
 	Address netip.Prefix
+	// HasPass is set if its hello of TLS shows an operator.
+	HasPass bool
 	// Dismissed is set if its latest token has been revoked. It then ends with its next answer, if not before.
 	Dismissed atomic.Bool
 	// Asking is set while its request only asks a question, and so may be cut off.
@@ -105,7 +108,7 @@ func (c *Connection) Answered() {
 }
 
 // HasHungUp reports whether the client has closed its end. Most likely it then waits for no answer.
-func (c *Connection) HasHungUp() bool { return hasHungUp(c.Socket.Conn) }
+func (c *Connection) HasHungUp() bool { return rawio.HasHungUp(c.Socket.Conn) }
 
 // lookEvery is how often a long wait looks whether its client has hung up.
 const lookEvery = 250 * time.Millisecond

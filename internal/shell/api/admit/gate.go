@@ -33,6 +33,9 @@ const (
 	chores = Start
 )
 
+// choreWeights divide the chores' share. Accepting goes first, since the kernel keeps an operator behind a crowd until then.
+var choreWeights = [chores]time.Duration{Read: 1, Refuse: 1, Accept: 4, Handshake: 1}
+
 // Step is one piece of work that a Gate hands out.
 type Step[T any] struct {
 	Task    Task
@@ -52,7 +55,7 @@ type Step[T any] struct {
 //
 //   - Requests start for one Slice. The next slice follows a poll, in which the peers, the disk, the answers and the core
 //     all have their turn. Nothing cuts a poll short.
-//   - Chores are reading, refusing, accepting and handshakes. They share choreShare of all time equally, and whatever is left of a
+//   - Chores are reading, refusing, accepting and handshakes. They share choreShare of all time, and whatever is left of a
 //     slice in which no request waits to start. Whoever they do not reach stays in the kernel, at no cost.
 //
 // It settles because no crowd can change either bound. A poll lasts as long as the work that the slices before it have
@@ -143,7 +146,7 @@ func (g *Gate[T]) Next(now time.Duration) (step Step[T], found bool) {
 func (g *Gate[T]) Charge(step *Step[T], took time.Duration) {
 	took = min(took, Slice)
 	if step.Task != Start {
-		g.choreTurns.due[step.Task] += took
+		g.choreTurns.due[step.Task] += took / choreWeights[step.Task]
 	}
 	if step.shared {
 		g.credit = max(g.credit-took, -Slice)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/halden-market/fletch/internal/shell/rawio"
 	"github.com/halden-market/fletch/internal/shell/source"
 )
 
@@ -27,6 +28,8 @@ const (
 	staleAfter = DefaultTimeout / 2
 	// suspectRank is behind any that a number of connections can give.
 	suspectRank = 1 << 30
+	// So many with a pass may be in the lobby at passRank. Whoever has overheard one thus leaves most calls to the others.
+	passRank, mostPasses = -1, mostCalled / 4
 )
 
 // Lobby lets connections begin TLS only as fast as handshakes can be finished, so that none is begun in vain.
@@ -40,6 +43,7 @@ const (
 //   - The line is in the order of rank, which is how many others from the same address were in the lobby on arrival.
 //   - An address is a suspect from when it wastes a place that was wanted, until it shows a token. Suspects rank last.
 //   - Suspects, and those beyond an ordinary share, leave a quarter of the places to the others.
+//   - An operator, who may well have the crowd's address, goes first if the hello has a pass.
 //
 // Within a rank the oldest goes first, unless it is stale. Then more come than can be served, and the
 // newest goes first, since its client is the least likely to give up during the handshake.
@@ -56,6 +60,7 @@ type Lobby struct {
 	tickets  uint64
 	placed   list.List // of *visit, oldest first
 	called   int
+	passes   int
 	present  map[netip.Prefix]int
 	suspects source.Set
 	alarm    *time.Timer
@@ -87,13 +92,13 @@ func (l *Lobby) Enter(c *Connection, gate *Gatekeeper) (err error) {
 	defer func() { l.endCall(v, err == nil) }()
 	overdue := time.After(longestInLine)
 	err = await(v.call, c, overdue)
-	if err == nil && !hasHungUp(c.Socket.Conn) {
+	if err == nil && !rawio.HasHungUp(c.Socket.Conn) {
 		err = await(gate.await(Handshake, HandshakeCost), c, overdue)
 	}
 	if err != nil {
 		return err
 	}
-	if hasHungUp(c.Socket.Conn) {
+	if rawio.HasHungUp(c.Socket.Conn) {
 		return net.ErrClosed
 	}
 	return c.Socket.Spend(SyscallCost)
@@ -117,6 +122,10 @@ func (l *Lobby) join(c *Connection) *visit {
 		v.rank, v.ticket = l.present[c.Address], l.tickets
 		if l.suspects.Has(c.Address) {
 			v.rank += suspectRank
+		}
+		if c.HasPass && l.passes < mostPasses {
+			v.rank = passRank
+			l.passes++
 		}
 		c.visit = v
 		l.present[c.Address]++
@@ -168,6 +177,9 @@ func (l *Lobby) remove(c *Connection) {
 		l.line.Delete(v)
 	default:
 		l.placed.Remove(v.place)
+	}
+	if c.visit.rank == passRank {
+		l.passes--
 	}
 	c.visit = nil
 	l.present[c.Address]--

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
 // venue is a lobby with no server. Its handshakes take no time, and wait for nothing but a place.
@@ -117,6 +118,31 @@ func TestOnlyAFewOfARushWaitAtTheThrottle(t *testing.T) {
 			t.Errorf("a handshake that has begun would wait behind %d", th.Waiting())
 		}
 		v.guests.Wait()
+	})
+}
+
+func TestAFewPassesGoBeforeACrowdFromTheirOwnAddress(t *testing.T) {
+	inVenue(t, 1000, func(t *testing.T, v *venue) {
+		const crowd, passes = 500, 3 * mostPasses
+		th := chokedFor(time.Second)
+		var all []*Connection
+		for i := range crowd + passes {
+			c := v.connect(1)
+			c.Socket.throttle, c.Socket.Credit, c.HasPass = th, 0, i >= crowd
+			all = append(all, c)
+			v.guests.Go(func() { must(t, v.hello(c)) })
+			synctest.Wait()
+		}
+		v.guests.Wait()
+		before := 0
+		for e := v.Lobby.placed.Front(); e.Value != all[crowd/2].visit; e = e.Next() {
+			if e.Value.(*visit).conn.HasPass {
+				before++
+			}
+		}
+		if v.CloseAll(); before != mostPasses || v.Lobby.passes != 0 {
+			t.Errorf("%d went before half of the crowd, and %d are still counted", before, v.Lobby.passes)
+		}
 	})
 }
 
@@ -246,7 +272,7 @@ func TestNoHandshakeIsBegunForAClientThatHasLeft(t *testing.T) {
 		must(t, err)
 		if want != nil {
 			must(t, far.Close())
-			for !hasHungUp(near) {
+			for !rawio.HasHungUp(near) {
 				time.Sleep(time.Millisecond)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
@@ -51,10 +52,19 @@ func NewAuthenticator(backend Backend, c *Clock, rules *RuleIndex, verifier *use
 type tokenIndex struct {
 	atlas  *atlas.Atlas
 	byHash map[string]*atlas.Token
+	passes map[string]bool // of the tokens that operate or monitor
 }
 
 func (s *Authenticator) FindToken(hash users.Hash) *atlas.Token {
 	return s.tokenIndex().byHash[string(hash[:])]
+}
+
+var passBytes = len(client.Pass(nil))
+
+// HasPass reports whether some bytes have an operator's client.Pass in them.
+func (s *Authenticator) HasPass(hello []byte) bool {
+	at := bytes.Index(hello, []byte(client.PassPrefix))
+	return at >= 0 && at+passBytes <= len(hello) && s.tokenIndex().passes[string(hello[at:at+passBytes])]
 }
 
 // StillValid returns a test of whether a request's token would be accepted at a later time, to read some keys.
@@ -80,9 +90,12 @@ func (s *Authenticator) StillValid(x *Request, keys []object.Key) func(now objec
 func (s *Authenticator) tokenIndex() *tokenIndex {
 	current, index := s.backend.Atlas(), s.tokens.Load()
 	if index == nil || index.atlas != current {
-		index = &tokenIndex{current, make(map[string]*atlas.Token, len(current.Tokens))}
+		index = &tokenIndex{current, make(map[string]*atlas.Token, len(current.Tokens)), map[string]bool{}}
 		for i := range current.Tokens {
 			index.byHash[string(current.Tokens[i].Hash)] = &current.Tokens[i]
+			if current.Tokens[i].Scopes&(atlas.ScopeAdmin|atlas.ScopeMonitor) != 0 {
+				index.passes[client.Pass(current.Tokens[i].Hash)] = true
+			}
 		}
 		s.tokens.Store(index)
 	}
