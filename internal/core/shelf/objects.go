@@ -258,11 +258,24 @@ func (u *unpacked) idle() bool {
 
 // pack packs an object, if it may be.
 func (t *Objects) pack(u *unpacked) {
-	if u.Home != 0 || len(u.FollowUps) > 0 || u.Size() > largestPacked {
-		return
+	if mayPack(&u.Object) {
+		t.packed.add(t.encode(u))
+		t.unlink(u)
 	}
-	t.packed.add(t.encode(u))
-	t.unlink(u)
+}
+
+func mayPack(o *object.Object) bool {
+	return o.Home == 0 && len(o.FollowUps) == 0 && o.Size() <= largestPacked
+}
+
+// load packs a snapshot's next object at once, without a search, and reports whether it could.
+func (t *Objects) load(o *object.Object) bool {
+	if !mayPack(o) || !t.packed.follows(o.Key) || t.find(o.Key) != nil {
+		return false
+	}
+	t.scratch, _ = o.MarshalMsg(t.scratch[:0])
+	t.packed.add(packed(t.scratch))
+	return true
 }
 
 // encode makes a new string only if it must. In particular, a draft shares the committed state's.

@@ -18,10 +18,12 @@ import (
 //
 // Invariants:
 //   - No page is empty, and the keys ascend within pages and from one page to the next.
-//   - A page never changes. It is replaced.
+//   - A page changes only while no copy has it. Otherwise it is replaced.
 type packedSet struct {
 	pages []page
 	count int
+	// copies counts the clones that were made of this set, and of those that it is a clone of.
+	copies uint64
 }
 
 // page has what a search needs apart from its objects, since each of those that it touched would be a miss of the processor's caches.
@@ -29,12 +31,11 @@ type page struct {
 	first   object.Key
 	objects []packed
 	tags    []byte // tagOf each object's key
+	madeAt  uint64 // the set's copies when its slices were made. If those are still as many, nobody shares them
 }
 
-// pageObjects is the most that a page has. A change copies one page, and a copy of the set lists them all.
+// pageObjects is the most that a page has. The first change after a copy of the set copies one page, and that copy lists them all.
 const pageObjects = 128
-
-func newPage(objects []packed, tags []byte) page { return page{objects[0].key(), objects, tags} }
 
 func tagOf(key object.Key) byte { return byte(xxhash.Sum64String(string(key))) }
 
@@ -58,21 +59,24 @@ func (p *page) before(key object.Key) int {
 	return sort.Search(len(p.objects), func(i int) bool { return p.objects[i].key() >= key })
 }
 
-func (p *page) with(o packed) page {
-	key := o.key()
-	at := p.before(key)
-	return newPage(slices.Concat(p.objects[:at], []packed{o}, p.objects[at:]), slices.Concat(p.tags[:at], []byte{tagOf(key)}, p.tags[at:]))
+// part is a copy of some of a page's objects.
+func (s *packedSet) part(p *page, from, to int) page {
+	return page{p.objects[from].key(), slices.Clone(p.objects[from:to]), slices.Clone(p.tags[from:to]), s.copies}
 }
 
-func (p *page) without(slot int) page {
-	return newPage(slices.Concat(p.objects[:slot], p.objects[slot+1:]), slices.Concat(p.tags[:slot], p.tags[slot+1:]))
+// own returns a page that may be changed.
+func (s *packedSet) own(at int) *page {
+	p := &s.pages[at]
+	if p.madeAt != s.copies {
+		*p = s.part(p, 0, len(p.objects))
+	}
+	return p
 }
 
-func (p *page) part(from, to int) page {
-	return newPage(slices.Clone(p.objects[from:to]), slices.Clone(p.tags[from:to]))
+func (s *packedSet) clone() packedSet {
+	s.copies++
+	return packedSet{slices.Clone(s.pages), s.count, s.copies}
 }
-
-func (s *packedSet) clone() packedSet { return packedSet{slices.Clone(s.pages), s.count} }
 
 // pageFor is the index of the only page that can have a key. The set must not be empty.
 func (s *packedSet) pageFor(key object.Key) int {
@@ -105,16 +109,40 @@ func (s *packedSet) get(key object.Key) packed {
 
 // add takes an object that is not here.
 func (s *packedSet) add(o packed) {
-	if s.count == 0 {
-		s.pages = make([]page, 1)
+	key := o.key()
+	if s.follows(key) {
+		s.push(key, o)
+		return
 	}
 	s.count++
-	at := s.pageFor(o.key())
-	grown := s.pages[at].with(o)
-	s.pages[at] = grown
-	if size := len(grown.objects); size > pageObjects {
-		s.pages = slices.Replace(s.pages, at, at+1, grown.part(0, size/2), grown.part(size/2, size))
+	at := s.pageFor(key)
+	if p := &s.pages[at]; len(p.objects) == pageObjects {
+		s.pages = slices.Replace(s.pages, at, at+1, s.part(p, 0, pageObjects/2), s.part(p, pageObjects/2, pageObjects))
+		at = s.pageFor(key)
 	}
+	p := s.own(at)
+	slot := p.before(key)
+	p.objects, p.tags = slices.Insert(p.objects, slot, o), slices.Insert(p.tags, slot, tagOf(key))
+	p.first = p.objects[0].key()
+}
+
+// follows reports whether a key comes after all that are here, as each one of a snapshot does.
+func (s *packedSet) follows(key object.Key) bool {
+	if s.count == 0 {
+		return true
+	}
+	last := s.pages[len(s.pages)-1].objects
+	return last[len(last)-1].key() < key
+}
+
+// push adds an object that follows, and leaves full pages behind.
+func (s *packedSet) push(key object.Key, o packed) {
+	if s.count == 0 || len(s.pages[len(s.pages)-1].objects) == pageObjects {
+		s.pages = append(s.pages, page{first: key, madeAt: s.copies})
+	}
+	s.count++
+	p := s.own(len(s.pages) - 1)
+	p.objects, p.tags = append(p.objects, o), append(p.tags, tagOf(key))
 }
 
 // take removes an object and returns it, or "" if it is not here.
@@ -124,13 +152,18 @@ func (s *packedSet) take(key object.Key) packed {
 		return ""
 	}
 	s.count--
-	old := s.pages[at]
-	if len(old.objects) == 1 {
+	o := s.pages[at].objects[slot]
+	if len(s.pages[at].objects) == 1 {
 		s.pages = slices.Delete(s.pages, at, at+1)
-	} else {
-		s.pages[at] = old.without(slot)
+		return o
 	}
-	return old.objects[slot]
+	p := s.own(at)
+	p.objects, p.tags = slices.Delete(p.objects, slot, slot+1), slices.Delete(p.tags, slot, slot+1)
+	p.first = p.objects[0].key()
+	if 4*len(p.objects) < cap(p.objects) {
+		*p = s.part(p, 0, len(p.objects))
+	}
+	return o
 }
 
 // all yields the objects in ascending order of key.
