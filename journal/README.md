@@ -109,6 +109,7 @@ These were written after the fact.
 | [real-delays](real-delays.md) | what jitter and loss between regions cost |
 | [patience](patience.md) | how long followers wait for a silent leader |
 | [beats](beats.md) | replacing a busy holder at the speed of the network |
+| [one-confirmation](one-confirmation.md) | confirming a whole cluster's disks |
 | [room](room.md) | one cost and one limit for where replicas go |
 | [missed-voters](missed-voters.md) | replacing a dead voter in two seconds |
 | [closed-ports](closed-ports.md) | crash waves with all objects, and where a real failover's time went |

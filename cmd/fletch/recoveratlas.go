@@ -9,7 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/server"
 )
 
-func init() { commands = append(commands, newConfirmDisk, newRecoverAtlas) }
+func init() { commands = append(commands, newRecoverAtlas) }
 
 func newRecoverAtlas() *cobra.Command {
 	cmd := &cobra.Command{
@@ -55,31 +55,4 @@ func orByFolder(cmd *cobra.Command, success string, request func(ctx context.Con
 		return (&printer{cmd: cmd, asJSON: asJSON}).line(client.Change{Detail: success}, "%s", success)
 	}
 	return cmd
-}
-
-func newConfirmDisk() *cobra.Command {
-	cmd := newChange((*client.Client).ConfirmDisk, suggestProxies, &cobra.Command{
-		Use:   "confirm-disk PROXY",
-		Short: "Swear that a restarted proxy has its own, current disk",
-		Long: `A proxy that has restarted cannot know that its disk is not an old copy. Normally its
-fellow voters prove that within a second. Where too few of them are left, its groups stay
-stranded until you say so. A new cluster's first proxy waits for it too, before it admits
-others. Send this to the proxy itself.
-
-If too few proxies can vouch for a token, run it with --data on any proxy's machine. It then
-takes any number of names.
-
-If the disk is a copy or was restored, acknowledged writes can be lost without any error.`,
-		Example: `  fletch confirm-disk osaka-3 --url https://osaka-3.example.net:7100
-  fletch confirm-disk osaka-1 osaka-2 seoul-1 --data /var/lib/fletch`,
-	})
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if cmd.Flags().Changed("data") && len(args) > 0 {
-			return nil
-		}
-		return exactly(1)(cmd, args)
-	}
-	return orByFolder(cmd, "its replicas now count in full", func(ctx context.Context, dir string, args []string) error {
-		return server.RequestDiskConfirmation(ctx, dir, args...)
-	})
 }

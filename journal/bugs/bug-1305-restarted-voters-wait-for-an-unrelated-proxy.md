@@ -13,4 +13,6 @@ Whatever serves in A loses the write in B, and `TestRestoredVotersWaitForASilent
 
 **An option that lost.** If every write had two witnesses outside its shelf, an inquiry could do without any one. But writes would then have to stop whenever two are out of reach, and two deaths would bring this wait back.
 
+**What helps.** The wait now takes [one command](../one-confirmation.md), however many proxies there are.
+
 **Test.** `TestThreeRestartedVotersGoOnThoughAnUnrelatedProxyDies` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/shell/pki"
 )
 
@@ -16,7 +17,7 @@ import (
 func TestCommandsOnOneFolderTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		confirmed := make(chan string, 10)
-		desk := tokenDesk{dir: t.TempDir(), thisRun: "first", log: slog.New(slog.DiscardHandler), stats: noStats, confirmDisk: func(names []string, _ time.Duration) error {
+		desk := tokenDesk{dir: t.TempDir(), thisRun: "first", log: slog.New(slog.DiscardHandler), stats: noStats, confirmDisk: func(names []string, _ node.Runs, _ time.Duration) error {
 			confirmed <- names[0]
 			return nil
 		}}

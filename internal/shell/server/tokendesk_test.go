@@ -68,7 +68,7 @@ func TestARequestThatNoProxyTakesIsWithdrawn(t *testing.T) {
 // The first request was left for an earlier run, and has come back with a copy of the disk.
 func TestARequestInTheFolderConfirmsOnlyTheRunThatItsSenderHeardFrom(t *testing.T) {
 	confirmed := 0
-	desk := tokenDesk{dir: t.TempDir(), thisRun: "second", log: slog.New(slog.DiscardHandler), stats: noStats, confirmDisk: func([]string, time.Duration) error {
+	desk := tokenDesk{dir: t.TempDir(), thisRun: "second", log: slog.New(slog.DiscardHandler), stats: noStats, confirmDisk: func([]string, node.Runs, time.Duration) error {
 		confirmed++
 		return nil
 	}}

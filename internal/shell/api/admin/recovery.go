@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
+	"github.com/halden-market/fletch/internal/shell/diagnosis"
 )
 
 func (x *Request) shelf() (object.ShelfID, *problem.Problem) {
@@ -209,7 +210,9 @@ func (s *Handlers) ConfirmDisk(x *Request) *problem.Problem {
 		return problem.FromCore(result.Status, result.Detail)
 	}
 	groups := s.backend.ConfirmDisk()
-	return x.AnswerWith(client.Change{
-		AtlasVersion: uint64(a.Version), Detail: fmt.Sprintf("%d replicas of %s were unsure of their disk, and now count in full", len(groups), self),
-	})
+	detail := fmt.Sprintf("%d replicas of %s were unsure of their disk, and now count in full", len(groups), self)
+	if objection := diagnosis.ReviewDisks(a, s.self, new(s.backend.Stats()), s.backend.AskReplicas).Objection(self); objection != "" {
+		detail += ", but " + objection
+	}
+	return x.AnswerWith(client.Change{AtlasVersion: uint64(a.Version), Detail: detail})
 }
