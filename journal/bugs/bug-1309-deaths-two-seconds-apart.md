@@ -1,6 +1,6 @@
 # Bug 1309: deaths that are two seconds apart stop a shelf
 
-State: open
+State: fixed
 
 Found by: the lab's `crash-waves`
 
@@ -10,4 +10,8 @@ Found by: the lab's `crash-waves`
 
 **Options.** [Three tries to be quicker](../closed-ports.md#three-tries-to-be-quicker-all-taken-out) were taken out.
 
-**Test.** `TestAShelfOutlivesDeathsThatAreTwoSecondsApart` is expected to fail.
+**Fix.** [Four waits](../deaths-close-together.md) are gone. One of the two is replaced after 1.55 to 1.7 s, or after 1.2 s if neither led the atlas.
+
+**Tests.** `TestAShelfOutlivesDeathsThatAreTwoSecondsApart`, `TestAShelfOutlivesThreeDeathsThatAreASecondApart`.
+
+**Cost.** Five reports a second in place of one, for a second after a death. Three deaths within less than those times still stop a shelf, as three at once do.

@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -72,10 +73,8 @@ func TestAFloodOfAStrandedShelfSendsNoOtherCallerFarAway(t *testing.T) {
 	})
 }
 
+// Bug 1309.
 func TestAShelfOutlivesDeathsThatAreTwoSecondsApart(t *testing.T) {
-	if knownbug.Fails(t, 1309, "the shelf has stopped") {
-		return
-	}
 	story.Run(t, func(s *story.Stage) {
 		leader := s.Machines()[slices.IndexFunc(s.Machines(), func(m *sim.Machine) bool {
 			return slices.ContainsFunc(m.Core().Stats().Groups, func(r node.ReplicaState) bool { return r.ID == 0 && r.Leader == m.ID() })
@@ -96,4 +95,20 @@ func TestAShelfOutlivesDeathsThatAreTwoSecondsApart(t *testing.T) {
 			t.Errorf("the shelf has stopped: a read gets %s", story.Describe(a.Outcome))
 		}
 	})
+}
+
+func TestAShelfOutlivesThreeDeathsThatAreASecondApart(t *testing.T) {
+	for _, order := range [][]int{{0, 2, 4}, {4, 2, 0}, {2, 0, 4}, {3, 4, 1}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			t.Parallel()
+			s := story.Sized(t, 3, 3)
+			key, voters := s.Create("osaka-2"), votersOf(s, s.Shelf("osaka-2"))
+			for _, at := range order {
+				voters[at].Kill()
+				s.Advance(time.Second)
+			}
+			s.Advance(5 * time.Second)
+			s.Expect(running(s)[0].Name, key, "0")
+		})
+	}
 }

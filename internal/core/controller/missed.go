@@ -26,10 +26,11 @@ func missedAfter(settings atlas.Settings) time.Duration {
 	return max(settings.ReplaceAfter-atlas.DefaultSettings().ReplaceAfter, ReportEvery/2)
 }
 
-func (n *news) hearRefusals(ids []object.ProxyID) {
+// hearRefusals takes a report's closed ports. Those of a proxy's first report in this term were found during the election, or before.
+func (n *news) hearRefusals(ids []object.ProxyID, first bool) {
 	for _, id := range ids {
-		if n.env.View.Proxy(id) != nil {
-			n.proxy(id).refusedAt = cmp.Or(n.proxy(id).refusedAt, n.env.Now)
+		if n.env.View.Proxy(id) != nil && n.proxy(id).refusedAt == 0 {
+			n.proxy(id).refusedAt, n.proxy(id).refusedEarlier = n.env.Now, first && n.proxy(id).atlas == 0
 		}
 	}
 }
@@ -41,6 +42,9 @@ func (p *proxyNews) silentFrom() time.Duration {
 
 // missed lists the proxies that are silent while their regions are not, and that are not absent yet.
 func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
+	if n.env.Now-n.began < ReportEvery && n.incomplete(a) {
+		return nil // or a version for the atlas's own voters would hold up the one for the shelves'
+	}
 	regionHeard := make([]time.Duration, len(a.Regions))
 	for i := range a.Proxies {
 		if p, news := &a.Proxies[i], n.proxy(a.Proxies[i].ID); news.atlas != 0 {
@@ -50,7 +54,11 @@ func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
 	for i := range a.Proxies {
 		p := &a.Proxies[i]
 		from := n.proxy(p.ID).silentFrom()
-		if p.State <= atlas.Down && regionHeard[p.Region] > from+missedAfter(a.Settings) && n.mostHeardSince(a, from) {
+		due := from + missedAfter(a.Settings)
+		if n.proxy(p.ID).refusedEarlier {
+			due -= ReportEvery / 2
+		}
+		if p.State <= atlas.Down && regionHeard[p.Region] >= due && n.mostHeardSince(a, from) {
 			ids = append(ids, p.ID)
 		}
 	}
