@@ -94,6 +94,7 @@ func (w *checker) publish(s *shelf.State) (objects []*object.Object) {
 		}
 		w.mustOutdo(shelf.HighWater{Version: o.Version, Moves: o.Moves, Dropped: o.Dropped}, key)
 		w.mustRemember(o)
+		w.mustHaveReply(o)
 		w.hold(s, key)
 		w.note(o, o.Version-1)
 		w.unproved[key] = true
@@ -109,6 +110,7 @@ func (w *checker) publish(s *shelf.State) (objects []*object.Object) {
 		w.void[source.Shelf] = true
 	}
 	maps.DeleteFunc(w.early, func(id parcelID, _ []object.Key) bool { return w.void[id.giver] || w.void[id.taker] })
+	maps.DeleteFunc(w.pins.byKey, func(_ object.Key, p *pinned) bool { return w.void[p.party.home] })
 	maps.DeleteFunc(w.skipped, func(stop stopover, _ bool) bool { return w.void[stop.at] })
 	return objects
 }

@@ -57,6 +57,9 @@ func (ss states) after(key object.Key, version object.Version) []loggedState {
 // applyAndNote applies a change, and records the states that it makes.
 func (w *checker) applyAndNote(id object.ShelfID, change *shelf.Change) {
 	s := w.log(id).state
+	if w.stores(s, change) {
+		return
+	}
 	var before object.Version
 	if change.Write != nil && s.Objects.Has(change.Write.Key) {
 		before = s.Objects.Get(change.Write.Key).Version

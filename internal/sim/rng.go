@@ -40,6 +40,8 @@ const (
 	needPlanStream
 	feedStream
 	linkPlanStream
+	guestPlanStream
+	guestStream
 )
 
 func newRng(seed, stream uint64) rng {

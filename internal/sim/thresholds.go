@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/exec"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -22,14 +24,19 @@ type Thresholds struct {
 	Power float64
 	// Share is the part of them that is lowered. The others stay, since a short queue shields all that lies behind it.
 	Share float64
+	// Rushes lowers those from which a shelf is in a rush and is swamped, and keeps the windows wide enough for that.
+	Rushes bool
 }
 
 // scale chooses by a threshold's value, so that a seed lowers the same ones when others are added to the core.
 func (t Thresholds) scale(seed uint64) env.Scale {
-	if t.Share == 0 {
+	if t.Share == 0 && !t.Rushes {
 		return nil
 	}
 	chosen := map[int]int{}
+	if t.Rushes {
+		chosen = map[int]int{exec.RushFrom: 20, exec.SwampedFrom: 30, exec.SwampedFrom / 2: 15, exec.SwampedFrom / 4: 8, admission.FirstSize: admission.FirstSize}
+	}
 	return func(threshold int) int {
 		if chosen[threshold] == 0 {
 			chosen[threshold] = threshold

@@ -35,7 +35,7 @@ func Salvaged(saved *replica.Saved, past object.Millis) (*Part, *Remnant, error)
 			return nil, nil, fmt.Errorf("entry %d of shelf %d: %w", e.Index, id, err)
 		}
 	}
-	part := &Part{contents: state.Contents(), past: past, summary: Summary{Shelf: id}}
+	part := &Part{contents: state.Contents(), past: past, summary: Summary{Shelf: id}, withReplies: true}
 	remnant := &Remnant{Log: LogOf(saved), Summary: new(*part.Summary()), unserved: state.OnlyPlanned()} // a copy, or it would keep the part in memory
 	if remnant.unserved {
 		remnant.plannedFrom = state.Recovery.Sources
@@ -135,7 +135,7 @@ func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err er
 		if s.reclaimed(found.newest[ended], &found) {
 			found.newest[ended] = nil
 		}
-		switch best := found.salvaged(); {
+		switch best := found.superseded(found.salvaged()); {
 		case err != nil:
 		case found.isLost(best):
 			lost(found.key)
@@ -170,6 +170,16 @@ func (c *copies) salvaged() *Entry {
 		plan = nil
 	}
 	return newer(newer(plan, log), newer(c.newest[bystander], c.newest[ended]))
+}
+
+// superseded brings the copy to keep, which may be nil, up to date with the replies to its guests.
+func (c *copies) superseded(best *Entry) *Entry {
+	if best != nil && c.replied != nil {
+		o := object.Object{Value: best.Value, Version: best.Version, FollowUps: best.FollowUps}
+		shelf.Supersede(&o, c.replied)
+		best.Value, best.Version, best.FollowUps = o.Value, o.Version, o.FollowUps
+	}
+	return best
 }
 
 // isLost reports whether a name must be reported, given the copy to keep. A plan has a stub for each name that it

@@ -7,6 +7,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 func onePage(entries ...backup.Entry) backup.Reader {
@@ -38,5 +40,28 @@ func TestASalvageKeepsWhatIsLeftAndNamesWhatIsNot(t *testing.T) {
 	}
 	if pending := kept[0].FollowUps; !pending[0].Progress.Failed || pending[1].Progress.Failed {
 		t.Errorf("the call is %+v, and the message %+v", pending[0].Progress, pending[1].Progress)
+	}
+}
+
+func TestASalvageAppliesTheRepliesThatAHomeLacks(t *testing.T) {
+	cart := &object.Object{Key: "cart", Value: []byte("old"), Version: 6, Moves: 1}
+	reply, _ := (&shelf.Reply{Outcome: &object.Outcome{}, Writes: []shelf.Written{{Key: "cart", After: object.Value{Version: 7, JSON: []byte("new")}}}}).MarshalMsg(nil)
+	var remnants []*backup.Remnant
+	for i, change := range []shelf.Change{
+		{Take: &shelf.Parcel{Giver: 3, Taker: 1, Number: 1, Objects: []*object.Object{cart}}},
+		{Served: &shelf.Served{Home: 1, Number: 1, Replies: reply}},
+	} {
+		entry, _ := shelf.Entry{change}.MarshalMsg(nil)
+		part, remnant, err := backup.Salvaged(&replica.Saved{Group: replica.GroupID(i + 1), Snapshot: &replica.Snapshot{}, Entries: []replica.Entry{{Data: entry}}}, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		remnant.Read = onePage(part.Page(0).Entries...)
+		remnants = append(remnants, remnant)
+	}
+	var kept []backup.Entry
+	err := backup.NewSalvage(&atlas.Atlas{}, remnants).Merge(func(e *backup.Entry) error { kept = append(kept, *e); return nil }, func(object.Key) {})
+	if err != nil || len(kept) != 1 || string(kept[0].Value) != "new" {
+		t.Fatalf("it keeps %+v: %v", kept, err)
 	}
 }

@@ -113,8 +113,9 @@ func (g *giver) Transfer(key object.Key, to object.ShelfID, visit bool) shelf.Tr
 }
 
 // Give sends objects to another shelf, by express as far as they can go that way.
-// It keeps the list.
+// It keeps the list, and leaves out those that are pinned.
 func (g *giver) Give(to object.ShelfID, transfers ...shelf.Transfer) {
+	transfers = g.unpinned(transfers)
 	if len(transfers) == 0 || !g.partnered(to) {
 		g.giveAll(shelf.Lane{Peer: to}, transfers)
 		return
@@ -139,10 +140,14 @@ func (g *giver) Give(to object.ShelfID, transfers ...shelf.Transfer) {
 // express unless all can.
 func (g *giver) GiveTogether(to object.ShelfID, transfers ...shelf.Transfer) {
 	if slices.ContainsFunc(transfers, func(t shelf.Transfer) bool { return !g.pipeline.fitForExpress(t.Key) }) {
-		g.giveAll(shelf.Lane{Peer: to}, transfers)
+		g.giveAll(shelf.Lane{Peer: to}, g.unpinned(transfers))
 	} else {
 		g.Give(to, transfers...)
 	}
+}
+
+func (g *giver) unpinned(transfers []shelf.Transfer) []shelf.Transfer {
+	return slices.DeleteFunc(transfers, func(t shelf.Transfer) bool { return g.hooks.Listener.Pinned(t.Key) })
 }
 
 func (g *giver) giveAll(id shelf.Lane, transfers []shelf.Transfer) {
@@ -363,7 +368,11 @@ func (g *giver) sendable(id shelf.Lane) []*shelf.Parcel {
 }
 
 // resendTo offers a shelf all the parcels that it has not confirmed.
+// A lost one must not get what has been abandoned to it.
 func (g *giver) resendTo(to object.ShelfID) {
+	if g.pipeline.Draft.FencedLost(to) && g.pipeline.Draft.GuestLane(to).Lent > 0 {
+		return
+	}
 	for _, id := range []shelf.Lane{{Peer: to}, {Peer: to, Express: true}} {
 		if l := g.lanes[id]; l != nil {
 			l.waitingSince = 0 // the new leader has not kept us waiting

@@ -26,11 +26,29 @@ func (h *handoff) fenceLost() {
 			h.pipeline.Do(shelf.Change{Partner: &shelf.Partner{Shelf: id, Remove: true}})
 			h.pipeline.Do(shelf.FenceLost(id))
 			h.taker.giveCommitted(id, everyParcel)
+			h.hooks.Listener.Lost(id)
 		}
 		if s := &view.Shelves[i]; s.Recovery != nil && s.State != atlas.Creating {
 			h.dropPassed(s.Recovery.Abandoned)
 		}
 	}
+}
+
+// Abandon leaves some objects to the recovery of a shelf that has been fenced, in a parcel that is never sent.
+func (g *giver) Abandon(lost object.ShelfID, keys []object.Key) {
+	if len(keys) == 0 {
+		return
+	}
+	change := &shelf.Give{Lane: shelf.Lane{Peer: lost}}
+	for _, key := range keys {
+		change.Objects = append(change.Objects, shelf.Transfer{Key: key})
+	}
+	parcel, returning := g.pack(change)
+	for _, key := range keys {
+		g.hooks.Listener.Left(key)
+		g.pipeline.Touch(key)
+	}
+	g.pipeline.OnCommit(Urgent, func() { g.announce(parcel, returning) })
 }
 
 // dropPassed stops expecting the passed objects whose parcels a recovery has found lost.

@@ -76,7 +76,7 @@ func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (s
 func (x *runner) vetFound(r *wire.OpRequest, effects *object.Effects) {
 	for i, key := range effects.Outcome.Found {
 		if why := x.barred(r, key); why != "" {
-			if lacked := slices.IndexFunc(effects.Outcome.Found[:i], x.Lacks); lacked >= 0 {
+			if lacked := slices.IndexFunc(effects.Outcome.Found[:i], unpinned{x.Shelf}.lacks); lacked >= 0 {
 				i = lacked // the run has seen no value from there on, and an outcome is stored only with objects that are here
 			}
 			fail(r, effects, i, why)

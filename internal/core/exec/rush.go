@@ -6,9 +6,9 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// rushFrom is the requests a second for a shelf's hot objects that make a rush. So many reads from all over
+// RushFrom is the requests a second for a shelf's hot objects that make a rush. So many reads from all over
 // take a tenth of the holder's thread.
-const rushFrom = 4000
+const RushFrom = 4000
 
 // SwampedFrom is the operations a second that take about a third of that thread.
 const SwampedFrom = 6000
@@ -31,12 +31,13 @@ func (s *Shelf) tellOfHeat(answer *wire.Answer, keys []object.Key) {
 // Demand counts what is answered, so a holder that is slow shows a rush only by its queue.
 func (s *Shelf) rush() *wire.Rush {
 	demand, rejections := s.Stats.HotDemand(s.Env.Now)
-	calm := int(demand) < s.Env.Scale.Of(rushFrom) && int(rejections) < s.Env.Scale.Of(2*rejectingFrom) && !s.Env.Backlogged
+	calm := int(demand) < s.Env.Scale.Of(RushFrom) && int(rejections) < s.Env.Scale.Of(2*rejectingFrom) && !s.Env.Backlogged
 	if calm || s.tours {
 		return nil
 	}
 	if s.lastRushAt != s.Env.Now {
-		s.lastRush = &wire.Rush{Demand: demand, Rejections: rejections, Front: s.Leader.Neighbour(), Wait: s.Node.QueueWait()}
+		s.lastRush = &wire.Rush{Demand: demand, Rejections: rejections, Front: s.Leader.Neighbour(), Wait: max(s.Node.QueueWait(), s.host.Wait())}
+		s.lastRush.Hosting = s.invitesGuests()
 		s.lastRushAt = s.Env.Now
 	}
 	return s.lastRush
@@ -61,7 +62,7 @@ func (x *Executor) SwampedFromAfar() bool {
 // InLargeRush reports whether the shelf's hot objects get more requests than the clients of one proxy could make.
 func (x *Executor) InLargeRush() bool {
 	demand, _ := x.shelf.Stats.HotDemand(x.shelf.Env.Now)
-	return int(demand) >= x.shelf.Env.Scale.Of(3*rushFrom) && x.shelf.rush() != nil
+	return int(demand) >= x.shelf.Env.Scale.Of(3*RushFrom) && x.shelf.rush() != nil
 }
 
 func (s *Shelf) rushesWith(operations int) bool {

@@ -25,7 +25,7 @@ func (s *reads) sharedAnswer(m *wire.SharedRead) *wire.Answer {
 	answer.Places = make([]object.Place, len(m.Keys))
 	answer.Rates = make([]float32, len(m.Keys))
 	for i, key := range m.Keys {
-		if o := s.atRest(key); o != nil && room > 0 && s.Node.Throttles().Reads.Take(len(o.Value), now) {
+		if o := s.atRest(key); o != nil && !s.home.Unsettled(key) && room > 0 && s.Node.Throttles().Reads.Take(len(o.Value), now) {
 			room -= len(o.Value)
 			answer.Outcome.Got[i] = o.Visible()
 			answer.Places[i] = object.Place{Shelf: s.ID, Moves: o.Moves}

@@ -101,7 +101,11 @@ func (x *runner) timeFor(r *wire.OpRequest, w *Waiter) (wall object.Millis, chec
 
 // timeByDate is the time that a call may be told, if its own date is enough to check that.
 func (x *runner) timeByDate(r *wire.OpRequest) (wall object.Millis, checked bool) {
-	if r.Sent == 0 {
+	return x.timeBySent(r.Sent)
+}
+
+func (x *runner) timeBySent(sent object.Millis) (wall object.Millis, checked bool) {
+	if sent == 0 {
 		return 0, false
 	}
 	last := &x.timing.last
@@ -109,7 +113,7 @@ func (x *runner) timeByDate(r *wire.OpRequest) (wall object.Millis, checked bool
 		last.round = x.Env.Now
 		last.wall, last.agreed = x.Leader.WallSince(0)
 	}
-	return last.wall, last.agreed && r.Sent <= last.wall+dateLead
+	return last.wall, last.agreed && sent <= last.wall+dateLead
 }
 
 // stepAsideIfTimeless keeps a waiter out of the queues for as long as it needs a time that the shelf cannot tell.

@@ -20,16 +20,18 @@ func (s *Schedule) drop(request *wire.DropRequest) {
 	}
 	response := &wire.DropResponse{From: s.leader.ID(), RequestID: request.ReplyTo.RequestID, Through: request.After, Recall: s.recall()}
 	here := make(map[object.OpID]bool, len(request.IDs)) // for each that is named
+	var chased []wire.Carried
 	for _, id := range request.IDs {
 		e := s.index.find(withID(id, request.Choice.State))
-		drops := e != nil && s.keepsItsState(e)
-		if drops {
+		drops := e != nil && !here[id] && s.keepsItsState(e)
+		if drops && s.executor.Unsettled(e.carrier) { // it may be running as a guest
+			chased = append(chased, wire.Carried{Carrier: e.carrier, FollowUp: e.FollowUp})
+		} else if drops {
 			s.keeper.Finish(e.carrier, id)
 			response.Dropped++
 		}
 		here[id] = here[id] || drops
 	}
-	var chased []wire.Carried
 	var unnamed []object.OpID
 	for _, c := range s.chosenAway(request.Choice) {
 		if dropped, named := here[c.FollowUp.ID]; !named {

@@ -32,7 +32,7 @@ func (s *Schedule) Receive(m wire.ShelfMessage) bool {
 	}
 	switch request := m.(type) {
 	case *wire.FollowUpsRequest:
-		if s.isGiving(request.Query.Key) || s.departed.mayLack(request.Query.Key) {
+		if s.isGiving(request.Query.Key) || s.executor.Unsettled(request.Query.Key) || s.departed.mayLack(request.Query.Key) {
 			return false
 		}
 		s.indexVisitors(0)

@@ -66,6 +66,21 @@ func (k *Keeper) hasCarriers(op *object.Operation, added int) bool {
 	return added <= 0 || len(draft.Buckets) > 0 || len(draft.Objects.Get(lastResort(op)).FollowUps)+added <= maxCarried
 }
 
+// HasRoomFor reports whether no quota could refuse so many further follow-ups of any kind, with so many bytes.
+func (k *Keeper) HasRoomFor(count, bytes int) bool {
+	for waiting := range k.leader.Draft.AllMessages() {
+		if !k.within(shelf.Messages{Count: waiting.Count + count, Bytes: waiting.Bytes + bytes}) {
+			return false
+		}
+	}
+	return k.leader.Draft.Calls()+count <= MaxOnShelf && bytes <= k.env.SpareMemory
+}
+
+// CanCarryAll reports whether an operation's own objects have room for as many follow-ups as it can make.
+func (k *Keeper) CanCarryAll(op *object.Operation) bool {
+	return len(k.leader.Draft.Objects.Get(lastResort(op)).FollowUps)+object.MaxFollowUps <= maxCarried
+}
+
 // full reports whether some quota is used up. Within a hundredth counts, or one that hovers there would be so only now and then.
 func (k *Keeper) full() bool {
 	nearly := func(n int) int { return n + n/99 }

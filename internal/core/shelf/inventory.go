@@ -134,7 +134,7 @@ func (inv *Inventory) forwarded(from object.Key) iter.Seq[Item] {
 	}
 }
 
-// rest has the outboxes, which are bounded, and the passed objects.
+// rest has the outboxes and the kept replies, which are bounded, and the passed objects.
 func (inv *Inventory) rest(from object.Key) iter.Seq[Item] {
 	if inv.aside == nil {
 		inv.aside = []Item{}
@@ -150,6 +150,13 @@ func (inv *Inventory) rest(from object.Key) iter.Seq[Item] {
 		}
 		for _, passed := range inv.state.Passed {
 			inv.aside = append(inv.aside, Item{Key: passed.Key, Kind: Passed, Place: object.Place{Moves: passed.Moves}})
+		}
+		for _, lane := range inv.state.GuestLanes {
+			if inv.lost || inv.state.FencedLost(lane.Peer) {
+				for o := range lane.Replied {
+					inv.aside = append(inv.aside, Item{Key: o.Key, Kind: Replied, Object: o})
+				}
+			}
 		}
 		slices.SortStableFunc(inv.aside, byKey)
 	}

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -32,7 +33,16 @@ const (
 	Listed                    // an entry in a copy of its bucket
 	Forwarded                 // a forward
 	Passed                    // a copy that is yet to arrive, and has already gone on: see State.Passed
+	Replied                   // what a guest's reply has of it, if its home or its host is lost: see GuestLane.Replied
 )
+
+// Since implements format.Added.
+func (k ItemKind) Since() format.Version {
+	if k == Replied {
+		return 4
+	}
+	return 0
+}
 
 // Summary is the part of an inventory that is not about single names.
 type Summary struct {

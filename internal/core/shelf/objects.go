@@ -309,10 +309,11 @@ func (t *Objects) draft(x *index) *Objects {
 type Captured struct {
 	packed   packedSet
 	unpacked []object.Object
+	amended  map[object.Key]*object.Object
 }
 
 func (t *Objects) capture() Captured {
-	c := Captured{t.packed.clone(), make([]object.Object, len(t.ring))}
+	c := Captured{packed: t.packed.clone(), unpacked: make([]object.Object, len(t.ring))}
 	for i, u := range t.ring {
 		c.unpacked[i] = u.Object
 	}
@@ -322,8 +323,20 @@ func (t *Objects) capture() Captured {
 // Len counts the objects.
 func (c Captured) Len() int { return c.packed.count + len(c.unpacked) }
 
+// Amend puts a copy of an object in the place of the one that was captured. Nobody else may have the objects yet.
+func (c *Captured) Amend(o *object.Object) {
+	if c.amended == nil {
+		c.amended = map[object.Key]*object.Object{}
+	}
+	c.amended[o.Key] = new(*o)
+}
+
 // All yields the objects in ascending order of key. It sorts the unpacked ones each time.
 func (c Captured) All(yield func(*object.Object) bool) {
+	c.all(func(o *object.Object) bool { return yield(cmp.Or(c.amended[o.Key], o)) })
+}
+
+func (c Captured) all(yield func(*object.Object) bool) {
 	rest := make([]*object.Object, len(c.unpacked))
 	for i := range c.unpacked {
 		rest[i] = &c.unpacked[i]

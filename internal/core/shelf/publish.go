@@ -9,12 +9,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// Written is a write as a change feed shows it. An empty value stands for an absent object.
-type Written struct {
-	Key           object.Key
-	Before, After object.Value
-}
-
 // Publisher is told of each operation that adds a record to a stream, which by then counts it. Some of the writes
 // may be outside the stream's prefix. It must keep none of its arguments.
 type Publisher func(*Stream, *Publication, []Written)
@@ -73,11 +67,23 @@ func (s *State) feed(f *Feeding) {
 	s.Feeding = Feeding{f.Atlas, streams}
 }
 
+func (s *State) publish(source *Publication) {
+	p := &s.publishing
+	p.of, p.left, p.writes = *source, source.Writes, append(p.writes, source.Pinned...)
+	s.endPublication()
+}
+
 // publishWrite takes a write that follows a Publication, before it changes its object.
 func (s *State) publishWrite(o *object.Object, version object.Version, value []byte) {
 	p := &s.publishing
 	p.writes = append(p.writes, Written{o.Key, o.Visible(), object.Value{Version: version, JSON: value}})
 	p.left--
+	s.endPublication()
+}
+
+// endPublication adds the record to its streams, once it has all its writes.
+func (s *State) endPublication() {
+	p := &s.publishing
 	if p.left > 0 {
 		return
 	}

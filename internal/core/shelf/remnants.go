@@ -58,6 +58,16 @@ func Search(states []*Remnants, erasures []atlas.Erasure, readAfter object.Milli
 		for o := range r.contents.Objects.All {
 			f.add(o, through)
 		}
+		for _, lane := range r.contents.GuestLanes {
+			for _, kept := range lane.Kept {
+				if len(kept.Replies) > 0 {
+					f.Seconds[second(kept.Dated)] = true
+				}
+			}
+			for o := range lane.Replied {
+				f.add(o, through)
+			}
+		}
 		for _, parcel := range r.contents.Outbox {
 			for _, o := range parcel.Objects {
 				f.add(o, through)

@@ -64,6 +64,10 @@ func Again(m Message) Message {
 		return new(*m)
 	case *Parcel:
 		return new(*m)
+	case *Party:
+		return new(*m)
+	case *Replies:
+		return new(*m)
 	}
 	return m
 }

@@ -18,6 +18,8 @@ type Rush struct {
 	Front object.ProxyID
 	// Wait is how long the oldest request in the holder's queue has waited.
 	Wait time.Duration
+	// Hosting asks for calls to come as guests, and not on visits.
+	Hosting bool `since:"4"`
 }
 
 // Stop is a place on a shared read's way. Each message goes to a later one, so none can circle.

@@ -8,64 +8,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Rush) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendFloat32(o, z.Demand)
-	o = msgp.AppendFloat32(o, z.Rejections)
-	o, err = z.Front.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Front")
-		return
-	}
-	o = msgp.AppendDuration(o, z.Wait)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Rush) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Demand, bts, err = msgp.ReadFloat32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Demand")
-		return
-	}
-	z.Rejections, bts, err = msgp.ReadFloat32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rejections")
-		return
-	}
-	bts, err = z.Front.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Front")
-		return
-	}
-	z.Wait, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Wait")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Rush) Msgsize() (s int) {
-	s = 1 + msgp.Float32Size + msgp.Float32Size + z.Front.Msgsize() + msgp.DurationSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *SharedRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -216,3 +158,152 @@ func (z Stop) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstRush) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendFloat32(o, z.Demand)
+	o = msgp.AppendFloat32(o, z.Rejections)
+	o, err = z.Front.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Front")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Wait)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstRush) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Demand, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Demand")
+		return
+	}
+	z.Rejections, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rejections")
+		return
+	}
+	bts, err = z.Front.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Front")
+		return
+	}
+	z.Wait, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wait")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstRush) Msgsize() (s int) {
+	s = 1 + msgp.Float32Size + msgp.Float32Size + z.Front.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since4Rush) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendFloat32(o, z.Demand)
+	o = msgp.AppendFloat32(o, z.Rejections)
+	o, err = z.Front.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Front")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Wait)
+	o = msgp.AppendBool(o, z.Hosting)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since4Rush) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Demand, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Demand")
+		return
+	}
+	z.Rejections, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rejections")
+		return
+	}
+	bts, err = z.Front.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Front")
+		return
+	}
+	z.Wait, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wait")
+		return
+	}
+	z.Hosting, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hosting")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since4Rush) Msgsize() (s int) {
+	s = 1 + msgp.Float32Size + msgp.Float32Size + z.Front.Msgsize() + msgp.DurationSize + msgp.BoolSize
+	return
+}
+
+// The shapes of Rush.
+type (
+	firstRush  Rush
+	since4Rush Rush
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *Rush) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Hosting == (Rush{}).Hosting {
+		return (*firstRush)(z).MarshalMsg(b)
+	}
+	return (*since4Rush)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *Rush) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 4 {
+		z.Hosting = (Rush{}).Hosting
+		return (*firstRush)(z).UnmarshalMsg(b)
+	}
+	return (*since4Rush)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *Rush) Msgsize() int { return (*since4Rush)(z).Msgsize() }

@@ -131,6 +131,8 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter(MetricExpress, stats.Express, "Objects sent to another shelf before their transfer had committed here.")
 	counter("fletch_early_rejections_total", stats.EarlyRejections, "Calls that were rejected without going to their hot objects.")
 	counter(MetricVisits, stats.Visits, "Operations that left for another region.")
+	counter("fletch_guest_calls_total", stats.Guests, "Calls that ran here while their other objects stayed at home.")
+	counter("fletch_guest_calls_declined_total", stats.Declined, "Such calls that were sent back, to come with their objects.")
 	counter(MetricMigrations, stats.Migrations, "Objects moved to the region that uses them most.")
 	counter(MetricRuns, stats.Runs, "Operations run here.")
 	counter(MetricResends, stats.Resends, "Requests that this proxy had to send again.")

@@ -47,6 +47,8 @@ type Config struct {
 	Tracing tracing.Config
 	// EraseWithin is how long a deleted value may stay on the disk. 0 means erasure.DefaultWithin.
 	EraseWithin time.Duration
+	// GuestCalls has calls come as guests while this proxy holds a swamped shelf. See package guest.
+	GuestCalls bool
 
 	// Emulate adds the delays of package world, unless NoDelays, and serves Switches.
 	Emulate, NoDelays bool

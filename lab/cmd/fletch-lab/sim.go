@@ -38,6 +38,7 @@ type campaign struct {
 	backups          int
 	upgrade          bool
 	thresholds       string
+	guests           string
 	faults           []string
 	verbosity        int
 	since            time.Duration
@@ -101,11 +102,12 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.IntVar(&c.backups, "backups", 0, "backups to take, instead of what the seed draws")
 	flags.BoolVar(&c.upgrade, "upgrade", false, "upgrade the cluster during the faults")
 	flags.StringVar(&c.thresholds, "thresholds", "", "the core's thresholds of load, instead of what the seed draws: low or production")
+	flags.StringVar(&c.guests, "guests", "", "guest calls, and a sale for them, instead of what the seed draws: on or off")
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
 	timed.add(flags)
-	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "upgrade", "thresholds", "verbose", "since"} {
+	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "upgrade", "thresholds", "guests", "verbose", "since"} {
 		command.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	root.AddCommand(command)
@@ -155,6 +157,9 @@ func (c *campaign) prepare() error {
 	}
 	if c.regions != 0 && (c.regions < 3 || c.regions > 40) || c.proxies < 0 || c.workers < 1 {
 		return errors.New("use 3 to 40 regions, and at least one proxy and one seed at a time")
+	}
+	if !slices.Contains([]string{"", "on", "off"}, c.guests) {
+		return fmt.Errorf("guests can be on or off, but not %q", c.guests)
 	}
 	if !slices.Contains([]string{"", "low", "production"}, c.thresholds) {
 		return fmt.Errorf("the thresholds can be low or production, but not %q", c.thresholds)
@@ -213,6 +218,12 @@ func (c *campaign) plan(seed uint64) sim.Plan {
 		}
 	}
 	plan.DrawNeeds()
+	switch c.guests {
+	case "on":
+		plan.AddGuests()
+	case "":
+		plan.DrawGuests()
+	}
 	return plan
 }
 
@@ -239,6 +250,7 @@ func (c *campaign) record(plan sim.Plan, result sim.Result) bool {
 	c.total.Faults += result.Faults
 	c.total.Messages += result.Messages
 	c.total.Throttled += result.Throttled
+	c.total.Guests += result.Guests
 	c.total.Upgrade.Refusals += result.Upgrade.Refusals
 	if result.Upgrade.Risen {
 		c.risen++
@@ -275,6 +287,15 @@ func (c *campaign) replay(seed uint64) string {
 	if c.thresholds != "" {
 		command += " --thresholds " + c.thresholds
 	}
+	if c.guests != "" {
+		command += " --guests " + c.guests
+	}
+	if c.feeds {
+		command += " --feeds"
+	}
+	if c.backups != 0 {
+		command += fmt.Sprintf(" --backups %d", c.backups)
+	}
 	if c.faults != nil {
 		command += " --faults " + strings.Join(c.faults, ",")
 	}
@@ -282,8 +303,8 @@ func (c *campaign) replay(seed uint64) string {
 }
 
 func (c *campaign) summarize(took time.Duration) {
-	c.printf("from seed %d: %d operations (%d attempts throttled), %d faults and %d messages in %v, simulated in %v; digest %016x\n",
-		c.first, c.total.Operations, c.total.Throttled, c.total.Faults, c.total.Messages,
+	c.printf("from seed %d: %d operations (%d attempts throttled, %d guest calls), %d faults and %d messages in %v, simulated in %v; digest %016x\n",
+		c.first, c.total.Operations, c.total.Throttled, c.total.Guests, c.total.Faults, c.total.Messages,
 		c.total.Simulated.Round(time.Second), took.Round(time.Millisecond), c.total.Digest)
 	if c.upgrade {
 		c.printf("the version rose during the faults in %d seeds, and an old build gave up %d times\n", c.risen, c.total.Upgrade.Refusals)

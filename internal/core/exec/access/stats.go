@@ -190,7 +190,10 @@ func (s *Stats) Worked(now time.Duration) { s.work.count(1, now) }
 
 // Ran records that an operation has run. Call has already counted its coming.
 func (s *Stats) Ran(op *object.Operation, succeeded bool, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
-	keys, user := op.Keys, op.UserCaller()
+	s.ran(op.Keys, op.UserCaller(), succeeded, origin, from, now)
+}
+
+func (s *Stats) ran(keys []object.Key, user object.Caller, succeeded bool, origin object.ProxyID, from atlas.RegionID, now time.Duration) {
 	s.work.count(1, now)
 	s.sample.add(keys, now)
 	if user != 0 && !succeeded {
