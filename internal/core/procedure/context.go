@@ -168,25 +168,32 @@ func delayOf(seconds starlark.Value) (object.Millis, error) {
 	return object.Millis(delay), nil
 }
 
-// callOf can tell only of this module whether it has a procedure. Another may be deployed by the time the call is due.
 func (c *context) callOf(name string, arguments starlark.Value) (*object.Call, error) {
-	module, function, err := splitName(name)
+	call, declared, err := c.callNamed(name)
 	if err != nil {
 		return nil, err
 	}
-	if module == c.op.Call.Module && c.machine.procedures[function] == nil {
-		return nil, fmt.Errorf("module %s has no procedure %s", module, function)
-	}
-	call := &object.Call{Module: strings.Clone(module), Function: strings.Clone(function)}
 	if arguments != starlark.None {
 		if call.Args, err = c.encode(arguments); err != nil {
 			return nil, fmt.Errorf("args: %w", err)
 		}
 	}
-	if module == c.op.Call.Module {
-		err = c.machine.rules.signatures[function].checkArgs(&c.machine.meter, arguments, true)
+	return call, declared.checkArgs(&c.machine.meter, arguments, true)
+}
+
+// callNamed can tell only of this module whether it has a procedure, and what its signature is. Another may be deployed by the time the call is due.
+func (c *context) callNamed(name string) (call *object.Call, declared *Signature, err error) {
+	module, function, err := splitName(strings.Clone(name))
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case module != c.op.Call.Module:
+	case c.machine.procedures[function] == nil:
+		return nil, nil, fmt.Errorf("module %s has no procedure %s", module, function)
+	default:
+		declared = c.machine.rules.signatures[function]
 	}
-	return call, err
+	return &object.Call{Module: module, Function: function}, declared, nil
 }
 
 func splitName(name string) (module, function string, err error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
 )
@@ -11,172 +12,169 @@ import (
 // argumentList is a call's arguments as they are written: the positional ones, and then one for each name.
 type argumentList struct {
 	values []syntax.Expr
-	names  []string
+	names  []starlark.Value
 }
 
 func (a argumentList) positional() int { return len(a.values) - len(a.names) }
 
-// callOf leaves * and ** to translator.unary, which gives up.
-func (t translator) callOf(e *syntax.CallExpr) expression {
-	var args argumentList
-	for _, arg := range e.Args {
-		if named, is := arg.(*syntax.BinaryExpr); is && named.Op == syntax.EQ {
-			args.names, arg = append(args.names, named.X.(*syntax.Ident).Name), named.Y
-		}
-		args.values = append(args.values, arg)
-	}
-	switch callee := t.constant(e.Fn).(type) {
-	case *starlark.Function:
-		return t.routineCall(t.routines[callee], args)
-	case *starlark.Builtin:
-		if simple := simpleFunctions[callee]; simple != nil && len(e.Args) == 1 && args.positional() == 1 {
-			return t.apply(e.Args[0], simple)
-		}
-	}
-	if dot, is := cmp.Or(hooked(e.Fn, hookMethod), e.Fn).(*syntax.DotExpr); is && len(args.names) == 0 {
-		if simple := t.simpleMethod(dot, e.Args); simple != nil {
-			return simple
-		}
-	}
-	return t.builtinCall(e.Fn, args)
-}
-
-func (t translator) routineCall(r *routine, args argumentList) expression {
-	if r == nil {
-		return giveUp
-	}
-	slots, defaults, fit := bind(r.function, args)
-	if !fit {
-		return giveUp
-	}
-	s, values := t.shortcut, t.expressions(args.values)
-	return func(f frame) starlark.Value {
-		defer s.popTo(len(s.slots))
-		variables, fits := s.push(r.slots)
-		if !fits {
-			return nil
-		}
-		copy(variables, defaults)
-		for i, value := range values {
-			if variables[slots[i]] = value(f); variables[slots[i]] == nil {
-				return nil
-			}
-		}
-		return s.enter(r, variables)
-	}
-}
-
-// bind finds the parameter of each argument, and the default of each parameter. It reports whether all get exactly one value.
-func bind(function *starlark.Function, args argumentList) (slots []int, defaults frame, fit bool) {
-	var parameters []string
-	for i := range function.NumParams() {
-		name, _ := function.Param(i)
-		parameters, defaults = append(parameters, name), append(defaults, function.ParamDefault(i))
-	}
-	for slot := range args.values {
-		if named := slot - args.positional(); named >= 0 {
-			slot = slices.Index(parameters, args.names[named])
+// slotsAmong finds the parameter of each argument, and reports whether each has one to itself.
+func (a argumentList) slotsAmong(parameters []starlark.Value) (slots []int, fit bool) {
+	for slot := range a.values {
+		if named := slot - a.positional(); named >= 0 {
+			slot = slices.Index(parameters, a.names[named])
 		}
 		if slot < 0 || slot >= len(parameters) || slices.Contains(slots, slot) {
-			return nil, nil, false
+			return nil, false
 		}
 		slots = append(slots, slot)
 	}
-	for slot, value := range defaults {
-		if value == nil && !slices.Contains(slots, slot) {
+	return slots, true
+}
+
+// argumentsOf leaves * and ** to translator.unary, which gives up.
+func argumentsOf(e *syntax.CallExpr) (args argumentList) {
+	for _, arg := range e.Args {
+		if named, is := arg.(*syntax.BinaryExpr); is && named.Op == syntax.EQ {
+			args.names, arg = append(args.names, starlark.String(named.X.(*syntax.Ident).Name)), named.Y
+		}
+		args.values = append(args.values, arg)
+	}
+	return args
+}
+
+// nameOfBuiltin is empty unless an expression is a name that the module has not defined itself.
+func (t translator) nameOfBuiltin(expr syntax.Expr) string {
+	if id, is := expr.(*syntax.Ident); is && id.Binding.(*resolve.Binding).Scope == resolve.Predeclared {
+		return id.Name
+	}
+	return ""
+}
+
+func (t translator) callOf(e *syntax.CallExpr) *expression {
+	args := argumentsOf(e)
+	if function, is := t.constant(e.Fn).(*starlark.Function); is {
+		return t.routineCall(t.routines[function], args)
+	}
+	if dot, is := cmp.Or(hooked(e.Fn, hookMethod), e.Fn).(*syntax.DotExpr); is {
+		return t.methodCall(dot, args)
+	}
+	s, callee, operands := t.shortcut, t.expression(e.Fn), t.operands(args.values)
+	own := ownFunctions[t.nameOfBuiltin(e.Fn)]
+	if len(args.names) > 0 || len(args.values) == 0 {
+		own = nil
+	}
+	return computed(func() value {
+		function := callee.get()
+		if function == stopped || !operands.evaluate() {
+			return stopped
+		}
+		if own != nil {
+			if result, served := own(s, operands.values); served {
+				return result
+			}
+		}
+		return s.callForeign(function, operands.values, args.names)
+	})
+}
+
+func (t translator) routineCall(r *routine, args argumentList) *expression {
+	if r == nil {
+		return giveUp
+	}
+	if ordinary := r.function.NumParams() - 1; r.function.HasVarargs() { // the rest are one more argument, a tuple
+		if len(args.names) > 0 || len(args.values) < ordinary {
+			return giveUp
+		}
+		args.values = append(args.values[:ordinary:ordinary], &syntax.TupleExpr{List: args.values[ordinary:]})
+	}
+	slots, arguments, fit := t.bind(r.function, args)
+	if !fit {
+		return giveUp
+	}
+	s, operands := t.shortcut, t.operands(args.values)
+	return computed(func() value {
+		for i, operand := range operands.all {
+			v := operand.get()
+			if v == stopped {
+				return stopped
+			}
+			arguments[slots[i]] = v
+		}
+		return s.enter(r, arguments)
+	})
+}
+
+// bind finds the parameter of each argument, and the default of each other parameter. It reports whether all get exactly one value.
+func (t translator) bind(function *starlark.Function, args argumentList) (slots []int, defaults []value, fit bool) {
+	var parameters []starlark.Value
+	for i := range function.NumParams() {
+		name, _ := function.Param(i)
+		parameters = append(parameters, starlark.String(name))
+	}
+	if slots, fit = args.slotsAmong(parameters); !fit {
+		return nil, nil, false
+	}
+	defaults = make([]value, len(parameters))
+	for slot := range defaults {
+		if slices.Contains(slots, slot) {
+			continue
+		}
+		if defaults[slot] = t.bringConstant(function.ParamDefault(slot)); defaults[slot] == stopped {
 			return nil, nil, false
 		}
 	}
 	return slots, defaults, true
 }
 
-// simpleFunctions are the commonest of Starlark's own, with one argument and no tuple for it.
-var simpleFunctions = map[starlark.Value]hook{
-	starlark.Universe["type"]: func(x starlark.Value) (starlark.Value, error) { return starlark.String(x.Type()), nil },
-	starlark.Universe["len"]: func(x starlark.Value) (starlark.Value, error) {
-		if length := starlark.Len(x); length >= 0 {
-			return starlark.MakeInt(length), nil
+// methodCall finds the method before it evaluates the arguments, as the interpreter does.
+func (t translator) methodCall(dot *syntax.DotExpr, args argumentList) *expression {
+	s, name, owner, operands := t.shortcut, dot.Name.Name, t.expression(dot.X), t.operands(args.values)
+	var has [kinds]bool
+	var own [kinds]ownMethod
+	for k, sample := range map[kind]starlark.HasAttrs{textKind: starlark.String(""), listKind: new(starlark.List), dictKind: new(starlark.Dict)} {
+		has[k] = slices.Contains(sample.AttrNames(), name)
+		if len(args.names) == 0 {
+			own[k] = ownMethods[methodName{k, name}]
 		}
-		return nil, errGaveUp
-	},
-}
-
-// simpleMethod calls one of the commonest methods without binding it, or is nil. Only dicts have get, or pop with a default, and only lists append.
-func (t translator) simpleMethod(dot *syntax.DotExpr, args []syntax.Expr) expression {
-	switch {
-	case dot.Name.Name == "get" && len(args) == 1:
-		return t.lookUp((*starlark.Dict).Get, t.expression(dot.X), t.expression(args[0]), t.optional(nil))
-	case dot.Name.Name == "get" && len(args) == 2:
-		return t.lookUp((*starlark.Dict).Get, t.expression(dot.X), t.expression(args[0]), t.expression(args[1]))
-	case dot.Name.Name == "pop" && len(args) == 2:
-		return t.lookUp((*starlark.Dict).Delete, t.expression(dot.X), t.expression(args[0]), t.expression(args[1]))
-	case dot.Name.Name == "append" && len(args) == 1:
-		receiver, element := t.expression(dot.X), t.expression(args[0])
-		return func(f frame) starlark.Value {
-			if list, is := receiver(f).(*starlark.List); is {
-				if v := element(f); v != nil && list.Append(v) == nil {
-					return starlark.None
-				}
+	}
+	if name == "update" && args.positional() == 0 {
+		own[dictKind] = t.updateByName(args.names)
+	}
+	if name == "later" {
+		own[contextKind] = t.later(args)
+		has[contextKind] = own[contextKind] != nil
+	}
+	return computed(func() value {
+		receiver := owner.get()
+		k := receiver.kind()
+		if !has[k] {
+			if method := s.attribute(receiver, name); method != stopped && operands.evaluate() {
+				return s.callForeign(method, operands.values, args.names)
 			}
-			return nil
+			return stopped
 		}
-	case len(args) == 1:
-		return t.textMethod(dot, args[0])
-	}
-	return nil
+		if !operands.evaluate() {
+			return stopped
+		}
+		if own[k] != nil {
+			if result, served := own[k](s, receiver, operands.values); served {
+				return result
+			}
+		}
+		return s.callMethodAbroad(receiver, name, operands.values, args.names)
+	})
 }
 
-func (s *shortcut) lookUp(find func(*starlark.Dict, starlark.Value) (starlark.Value, bool, error), receiver, key, otherwise expression) expression {
-	return func(f frame) starlark.Value {
-		dict, is := receiver(f).(*starlark.Dict)
-		if !is {
-			return nil
-		}
-		k, fallback := both(f, key, otherwise)
-		if fallback == nil || s.meter.key(k) != nil {
-			return nil
-		}
-		v, found, err := find(dict, k)
-		if !found {
-			v = fallback
-		}
-		return s.check(v, err)
+// updateByName is dict.update(name = value, …). The resolver allows no name twice.
+func (t translator) updateByName(names []starlark.Value) ownMethod {
+	entries := make([]value, 2*len(names))
+	for i, name := range names {
+		entries[2*i] = t.newText(string(name.(starlark.String)))
 	}
-}
-
-// builtinCall gives up on a function as an argument. The interpreter would run that, and could not tell if it recursed.
-func (t translator) builtinCall(fn syntax.Expr, args argumentList) expression {
-	s, callee, all, positional := t.shortcut, t.expression(fn), t.expressions(args.values), args.positional()
-	var names []starlark.Value
-	for _, name := range args.names {
-		names = append(names, starlark.String(name))
-	}
-	return func(f frame) starlark.Value {
-		function, callable := callee(f).(starlark.Callable)
-		values := make(starlark.Tuple, len(all))
-		if !callable || isFunction(function) || !all.evaluate(f, values) || slices.ContainsFunc(values, isFunction) {
-			return nil
+	return func(s *shortcut, dict value, args []value) (value, bool) {
+		for i, arg := range args {
+			entries[2*i+1] = arg
 		}
-		var named []starlark.Tuple
-		for i, name := range names {
-			named = append(slices.Grow(named, len(names)-i), starlark.Tuple{name, values[positional+i]})
-		}
-		return s.check(function.CallInternal(&s.meter.thread, values[:positional:positional], named))
-	}
-}
-
-func isFunction(v starlark.Value) bool {
-	_, is := v.(*starlark.Function)
-	return is
-}
-
-// attribute is x.name.
-func (t translator) attribute(e *syntax.DotExpr) expression {
-	s, operand, name := t.shortcut, t.expression(e.X), e.Name.Name
-	return func(f frame) starlark.Value {
-		if owner, has := operand(f).(starlark.HasAttrs); has {
-			return s.check(owner.Attr(name))
-		}
-		return nil
+		return valueIf(s.update(dict, entries), none), true
 	}
 }

@@ -6,23 +6,36 @@ import (
 	"go.starlark.net/syntax"
 )
 
-// giveUp stands for what the shortcut does not implement.
-func giveUp(frame) starlark.Value { return nil }
+// expression gives stopped if the call has stopped. A variable or a constant is only a place, and needs no call.
+type expression struct {
+	evaluate func() value
+	place    *value
+}
 
-func (t translator) expression(expr syntax.Expr) expression {
-	if v := t.constant(expr); v != nil {
-		return func(frame) starlark.Value { return v }
+func (e *expression) get() value {
+	if e.place != nil {
+		return *e.place
 	}
+	return e.evaluate()
+}
+
+func computed(evaluate func() value) *expression { return &expression{evaluate: evaluate} }
+
+func fixed(v value) *expression { return &expression{place: &v} }
+
+// giveUp stands for what the shortcut does not implement.
+var giveUp = fixed(stopped)
+
+func (t translator) expression(expr syntax.Expr) *expression {
 	switch e := expr.(type) {
+	case *syntax.Literal:
+		return t.literal(e)
 	case *syntax.Ident:
-		if binding := e.Binding.(*resolve.Binding); binding.Scope == resolve.Local {
-			slot := binding.Index
-			return func(f frame) starlark.Value { return f[slot] }
-		}
+		return t.name(e)
 	case *syntax.ParenExpr:
 		return t.expression(e.X)
 	case *syntax.CondExpr:
-		return choose(t.expression(e.Cond), t.expression(e.True), t.expression(e.False), nil)
+		return t.conditional(e)
 	case *syntax.UnaryExpr:
 		return t.unary(e)
 	case *syntax.BinaryExpr:
@@ -36,9 +49,9 @@ func (t translator) expression(expr syntax.Expr) expression {
 	case *syntax.CallExpr:
 		return t.callOf(e)
 	case *syntax.ListExpr:
-		return t.gather(e.List, func(elements starlark.Tuple) starlark.Value { return starlark.NewList(elements) })
+		return t.gather(listKind, e.List)
 	case *syntax.TupleExpr:
-		return t.gather(e.List, func(elements starlark.Tuple) starlark.Value { return elements })
+		return t.gather(tupleKind, e.List)
 	case *syntax.DictExpr:
 		return t.dict(e)
 	case *syntax.Comprehension:
@@ -48,339 +61,261 @@ func (t translator) expression(expr syntax.Expr) expression {
 }
 
 // optional is None for an expression that is left out.
-func (t translator) optional(expr syntax.Expr) expression {
+func (t translator) optional(expr syntax.Expr) *expression {
 	if expr == nil {
-		return func(frame) starlark.Value { return starlark.None }
+		return fixed(none)
 	}
 	return t.expression(expr)
 }
 
-// constant is the value of a literal or of a name from outside the function, and otherwise nil.
-func (t translator) constant(expr syntax.Expr) starlark.Value {
-	switch e := expr.(type) {
-	case *syntax.Literal:
-		switch v := e.Value.(type) {
-		case int64:
-			return starlark.MakeInt64(v)
-		case float64:
-			return starlark.Float(v)
-		case string:
-			if e.Token == syntax.STRING {
-				return starlark.String(v)
-			}
+func (t translator) literal(e *syntax.Literal) *expression {
+	switch v := e.Value.(type) {
+	case int64:
+		return fixed(t.bring(starlark.MakeInt64(v), 1, 0))
+	case float64:
+		return fixed(t.bring(starlark.Float(v), 1, 0))
+	case string:
+		if e.Token == syntax.STRING {
+			return fixed(t.newText(v))
 		}
-	case *syntax.Ident:
+	}
+	return giveUp
+}
+
+func (t translator) name(e *syntax.Ident) *expression {
+	if variable := t.variable(e); variable != nil {
+		return &expression{place: variable}
+	}
+	binding := e.Binding.(*resolve.Binding)
+	if _, known := t.brought[binding]; !known {
+		t.brought[binding] = t.bringConstant(t.constant(e))
+	}
+	return fixed(t.brought[binding])
+}
+
+// bringConstant imports a value that is frozen.
+func (t translator) bringConstant(v starlark.Value) value {
+	clear(t.originals) // one that could not be imported has left unfinished nodes there
+	return t.bring(v, 1, 0)
+}
+
+// constant is the value of a name from outside the function, and otherwise nil.
+func (t translator) constant(expr syntax.Expr) (v starlark.Value) {
+	if e, is := expr.(*syntax.Ident); is {
 		switch binding := e.Binding.(*resolve.Binding); binding.Scope {
 		case resolve.Global:
-			return t.globals[e.Name]
+			v = t.globals[e.Name]
 		case resolve.Predeclared:
-			return t.predeclared[e.Name]
+			v = t.predeclared[e.Name]
 		case resolve.Free: // a name that the file has loaded
-			_, v := t.function.FreeVar(binding.Index)
-			return v
+			_, v = t.routine.function.FreeVar(binding.Index)
 		default:
 		}
 	}
-	return nil
+	return v
 }
 
-// both evaluates two expressions in turn. The second result is nil if the call has stopped.
-func both(f frame, first, second expression) (x, y starlark.Value) {
-	if x = first(f); x != nil {
-		y = second(f)
-	}
-	return x, y
+// operands are expressions that are evaluated in turn, each into a place of its own.
+type operands struct {
+	all    []*expression
+	values []value
 }
 
-// apply passes an expression's value through a function.
-func (t translator) apply(expr syntax.Expr, function hook) expression {
-	s, operand := t.shortcut, t.expression(expr)
-	return func(f frame) starlark.Value {
-		if x := operand(f); x != nil {
-			return s.check(function(x))
-		}
-		return nil
+func (t translator) operands(exprs []syntax.Expr) *operands {
+	o := &operands{values: make([]value, len(exprs))}
+	for _, e := range exprs {
+		o.all = append(o.all, t.expression(e))
 	}
-}
-
-type expressions []expression
-
-func (t translator) expressions(exprs []syntax.Expr) expressions {
-	all := make(expressions, len(exprs))
-	for i, e := range exprs {
-		all[i] = t.expression(e)
-	}
-	return all
+	return o
 }
 
 // evaluate reports false if the call has stopped.
-func (all expressions) evaluate(f frame, into []starlark.Value) bool {
-	for i, e := range all {
-		if into[i] = e(f); into[i] == nil {
+func (o *operands) evaluate() bool {
+	for i, e := range o.all {
+		v := e.get()
+		if v == stopped {
 			return false
 		}
+		o.values[i] = v
 	}
 	return true
 }
 
-// gather builds something from the values of some expressions, which it may keep.
-func (t translator) gather(exprs []syntax.Expr, build func(starlark.Tuple) starlark.Value) expression {
-	all := t.expressions(exprs)
-	return func(f frame) starlark.Value {
-		if values := make(starlark.Tuple, len(all)); all.evaluate(f, values) {
-			return build(values)
+func (t translator) gather(k kind, exprs []syntax.Expr) *expression {
+	s, elements := t.shortcut, t.operands(exprs)
+	return computed(func() value {
+		if elements.evaluate() && s.pay(stepsPerNode) {
+			return s.newNode(k, elements.values...)
 		}
-		return nil
-	}
+		return stopped
+	})
 }
 
-func (t translator) unary(e *syntax.UnaryExpr) expression {
-	switch op := e.Op; op {
-	case syntax.NOT:
-		return t.apply(e.X, func(x starlark.Value) (starlark.Value, error) { return !x.Truth(), nil })
-	case syntax.MINUS, syntax.PLUS, syntax.TILDE:
-		return t.apply(e.X, func(x starlark.Value) (starlark.Value, error) { return starlark.Unary(op, x) })
-	default:
+func (t translator) conditional(e *syntax.CondExpr) *expression {
+	s, condition, then, otherwise := t.shortcut, t.expression(e.Cond), t.expression(e.True), t.expression(e.False)
+	return computed(func() value {
+		switch c := condition.get(); {
+		case c == stopped:
+			return stopped
+		case s.truth(c):
+			return then.get()
+		}
+		return otherwise.get()
+	})
+}
+
+func (t translator) unary(e *syntax.UnaryExpr) *expression {
+	if e.Op == syntax.STAR || e.Op == syntax.STARSTAR {
 		return giveUp
 	}
-}
-
-// binary is an operator that needs no hook.
-func (t translator) binary(e *syntax.BinaryExpr) expression {
-	if text, is := literalText(e.Y); is && (e.Op == syntax.EQL || e.Op == syntax.NEQ) {
-		return t.equalsText(e.X, text, e.Op == syntax.EQL)
-	}
-	if e.Op != syntax.AND && e.Op != syntax.OR {
-		return t.operator(e.Op, e.X, e.Y, unmetered)
-	}
-	left, right, decisive := t.expression(e.X), t.expression(e.Y), starlark.Bool(e.Op == syntax.OR)
-	return func(f frame) starlark.Value {
-		if x := left(f); x == nil || x.Truth() == decisive {
-			return x
+	s, op, operand := t.shortcut, e.Op, t.expression(e.X)
+	return computed(func() value {
+		switch x := operand.get(); {
+		case x == stopped:
+			return stopped
+		case op == syntax.NOT:
+			return boolean(!s.truth(x))
+		case x.kind() == intKind || x.kind() == foreignKind:
+			return s.check(starlark.Unary(op, s.export(x)))
 		}
-		return right(f)
-	}
+		return stopped
+	})
 }
 
-func unmetered(op syntax.Token, x, y starlark.Value) (starlark.Value, error) {
-	if compares(op) {
-		holds, err := starlark.Compare(op, x, y)
-		return starlark.Bool(holds), err
-	}
-	return starlark.Binary(op, x, y)
-}
-
-// operation applies any binary operator.
-type operation func(op syntax.Token, x, y starlark.Value) (starlark.Value, error)
-
-func (t translator) operator(op syntax.Token, l, r syntax.Expr, general operation) expression {
-	s, left, right := t.shortcut, t.expression(l), t.expression(r)
-	return func(f frame) starlark.Value {
-		if x := left(f); x != nil {
-			return s.operate(op, x, right(f), general)
-		}
-		return nil
-	}
-}
-
-// operate takes nil for y if the call has stopped.
-func (s *shortcut) operate(op syntax.Token, x, y starlark.Value, general operation) starlark.Value {
-	if y == nil {
-		return nil
-	}
-	if z := onSmallInts(op, x, y); z != nil {
-		return z
-	}
-	return s.check(general(op, x, y))
-}
-
-// smallInt returns an integer of at most 32 bits.
-func smallInt(v starlark.Value) (n int64, is bool) {
-	if i, isInt := v.(starlark.Int); isInt {
-		n, is = i.Int64()
-	}
-	return n, is && n == int64(int32(n))
-}
-
-// onSmallInts applies the commonest operators to such integers, and is otherwise nil.
-func onSmallInts(op syntax.Token, x, y starlark.Value) starlark.Value {
-	a, small := smallInt(x)
-	if !small {
-		return nil
-	}
-	b, small := smallInt(y)
-	if !small {
-		return nil
-	}
-	switch op {
-	case syntax.PLUS, syntax.PLUS_EQ:
-		return starlark.MakeInt64(a + b)
-	case syntax.MINUS:
-		return starlark.MakeInt64(a - b)
-	case syntax.STAR:
-		return starlark.MakeInt64(a * b)
-	case syntax.EQL:
-		return starlark.Bool(a == b)
-	case syntax.LT:
-		return starlark.Bool(a < b)
-	case syntax.LE:
-		return starlark.Bool(a <= b)
-	case syntax.GT:
-		return starlark.Bool(a > b)
-	default:
-		return nil
-	}
-}
-
-// index is x[y], which is also how hooks are written.
-func (t translator) index(e *syntax.IndexExpr) expression {
-	if operands := terms(e); len(operands) > 2 {
-		return t.sum(operands)
-	}
-	if inner, is := e.X.(*syntax.IndexExpr); is {
-		for _, op := range meteredOperators {
-			if isNamed(inner.X, operatorHook(op)) {
-				return t.operator(op, inner.Y, e.Y, t.meter.apply)
-			}
-		}
-	}
-	h, isHook := t.constant(e.X).(hook)
+// binary is an operator that has no hook.
+func (t translator) binary(e *syntax.BinaryExpr) *expression {
+	s, left, right := t.shortcut, t.expression(e.X), t.expression(e.Y)
 	switch {
-	case isNamed(e.X, hookRecord):
-		return t.record(e.Y.(*syntax.TupleExpr).List)
-	case isHook:
-		return t.apply(e.Y, h)
-	case shortString(hooked(e.Y, hookKey)):
-		return t.field(e.X, hooked(e.Y, hookKey))
+	case e.Op == syntax.AND || e.Op == syntax.OR:
+		decisive := e.Op == syntax.OR
+		return computed(func() value {
+			if x := left.get(); x == stopped || s.truth(x) == decisive {
+				return x
+			}
+			return right.get()
+		})
+	case shortString(e.Y) && (e.Op == syntax.EQL || e.Op == syntax.NEQ):
+		text, equal := *right.place, e.Op == syntax.EQL
+		return computed(func() value {
+			if x := left.get(); x != stopped {
+				return boolean(s.same(text, x) == equal)
+			}
+			return stopped
+		})
 	}
-	container, key := t.expression(e.X), t.expression(e.Y)
-	return func(f frame) starlark.Value {
-		if x, y := both(f, container, key); y != nil {
-			return element(x, y)
-		}
-		return nil
-	}
+	return t.operator(e.Op, left, right)
 }
 
-func isNamed(e syntax.Expr, name string) bool {
-	id, is := e.(*syntax.Ident)
-	return is && id.Name == name
+func (t translator) operator(op syntax.Token, left, right *expression) *expression {
+	s := t.shortcut
+	return computed(func() value {
+		if x := left.get(); x != stopped {
+			return s.operate(op, x, right.get())
+		}
+		return stopped
+	})
 }
 
-// element is x[y], or nil if there is none.
-func element(x, y starlark.Value) starlark.Value {
-	switch x := x.(type) {
-	case starlark.Mapping:
-		if v, found, err := x.Get(y); found && err == nil {
-			return v
-		}
-	case starlark.Indexable:
-		if i, is := position(y, x.Len()); is && 0 <= i && i < x.Len() {
-			return x.Index(i)
+// hooked is what an expression passes through a hook, or nil if it does not.
+func hooked(e syntax.Expr, name string) syntax.Expr {
+	if index, is := e.(*syntax.IndexExpr); is {
+		if id, is := index.X.(*syntax.Ident); is && id.Name == name {
+			return index.Y
 		}
 	}
 	return nil
 }
 
-// setElement reports whether x[y] = v has succeeded.
-func setElement(x, y, v starlark.Value) bool {
-	switch x := x.(type) {
-	case *starlark.Dict:
-		return x.SetKey(y, v) == nil
-	case *starlark.List:
-		i, is := position(y, x.Len())
-		return is && 0 <= i && i < x.Len() && x.SetIndex(i, v) == nil
+// index is x[y], which is also how hooks are written. The shortcut's operations pay for themselves, so it passes few of those.
+func (t translator) index(e *syntax.IndexExpr) *expression {
+	s := t.shortcut
+	for _, op := range meteredOperators {
+		if left := hooked(e.X, operatorHook(op)); left != nil {
+			return t.operator(op, t.expression(left), t.expression(e.Y))
+		}
 	}
-	return false
+	if id, is := e.X.(*syntax.Ident); is {
+		switch id.Name {
+		case hookMade, hookKey, hookExact, hookGrow, hookMethod:
+			return t.expression(e.Y)
+		case hookRecord:
+			return t.gather(dictKind, e.Y.(*syntax.TupleExpr).List)
+		case hookDict:
+			pairs := t.expression(e.Y)
+			return computed(func() value { return s.collect(pairs.get()) })
+		case hookPay:
+			steps := int(e.Y.(*syntax.Literal).Value.(int64))
+			return computed(func() value { return valueIf(s.pay(steps), none) })
+		}
+	}
+	container, key := t.expression(e.X), t.expression(e.Y)
+	if shortString(hooked(e.Y, hookKey)) {
+		return computed(func() value { return s.field(container.get(), *key.place) })
+	}
+	return computed(func() value {
+		if x := container.get(); x != stopped {
+			return s.element(x, key.get())
+		}
+		return stopped
+	})
 }
 
-// position counts a negative index from the end.
-func position(index starlark.Value, length int) (int, bool) {
-	i, is := smallInt(index)
-	if i < 0 {
-		i += int64(length)
+func valueIf(ok bool, v value) value {
+	if ok {
+		return v
 	}
-	return int(i), is
+	return stopped
 }
 
-func (t translator) slice(e *syntax.SliceExpr) expression {
+func (t translator) slice(e *syntax.SliceExpr) *expression {
 	if e.Step != nil {
 		return giveUp
 	}
-	bounds := t.sliceBounds(e)
-	return func(f frame) starlark.Value {
-		if x, from, to := bounds(f); x != nil {
-			return x.Slice(from, to, 1)
+	s, sequence, low, high := t.shortcut, t.expression(e.X), t.optional(e.Lo), t.optional(e.Hi)
+	return computed(func() value {
+		x := sequence.get()
+		if x == stopped {
+			return stopped
 		}
-		return nil
-	}
+		lo := low.get()
+		if lo == stopped {
+			return stopped
+		}
+		return s.slice(x, lo, high.get())
+	})
 }
 
-// sliceBounds evaluates the parts of a slice without a step. The sequence is nil if the call has stopped.
-func (t translator) sliceBounds(e *syntax.SliceExpr) func(frame) (x starlark.Sliceable, from, to int) {
-	sequence, low, high := t.expression(e.X), t.optional(e.Lo), t.optional(e.Hi)
-	return func(f frame) (starlark.Sliceable, int, int) {
-		x, is := sequence(f).(starlark.Sliceable)
-		if !is {
-			return nil, 0, 0
-		}
-		lo, hi := both(f, low, high)
-		from, isFrom := boundOf(lo, 0, x.Len())
-		to, isTo := boundOf(hi, x.Len(), x.Len())
-		if !isFrom || !isTo {
-			return nil, 0, 0
-		}
-		return x, from, max(from, to)
-	}
-}
-
-// boundOf is one end of a slice.
-func boundOf(index starlark.Value, usual, length int) (int, bool) {
-	if _, none := index.(starlark.NoneType); none {
-		return usual, true
-	}
-	i, is := position(index, length)
-	return min(max(i, 0), length), is
-}
-
-// record is hookRecord, without the tuple.
-func (t translator) record(members []syntax.Expr) expression {
-	s, all := t.shortcut, t.expressions(members)
-	return func(f frame) starlark.Value {
-		defer s.popTo(len(s.slots))
-		if values, fits := s.push(len(all)); fits && all.evaluate(f, values) {
-			return s.check(s.meter.dict(values))
-		}
-		return nil
-	}
-}
-
-func (t translator) dict(e *syntax.DictExpr) expression {
-	var keys, values expressions
+func (t translator) dict(e *syntax.DictExpr) *expression {
+	s := t.shortcut
+	var keys, values []*expression
 	for _, item := range e.List {
 		entry := item.(*syntax.DictEntry)
 		keys, values = append(keys, t.expression(entry.Key)), append(values, t.expression(entry.Value))
 	}
-	return func(f frame) starlark.Value {
-		dict := new(starlark.Dict)
+	return computed(func() value {
+		dict := s.newNode(dictKind)
 		for i := range keys {
-			key, value := both(f, keys[i], values[i])
-			if value == nil || !setElement(dict, key, value) || dict.Len() == i { // a repeated key is an error
-				return nil
+			key := keys[i].get()
+			if !key.isKey() {
+				return stopped
+			}
+			v := values[i].get()
+			if v == stopped || !s.setElement(dict, key, v) || s.size(dict) == i { // a repeated key is an error
+				return stopped
 			}
 		}
-		return dict
-	}
+		return valueIf(s.pay(stepsPerNode), dict)
+	})
 }
 
 // comprehension makes a list, since instrument has left no other kind.
-func (t translator) comprehension(e *syntax.Comprehension) expression {
-	var elements []starlark.Value // without recursion, it is evaluated only once at a time
-	body := t.expression(e.Body)
-	step := statement(func(f frame) flow {
-		v := body(f)
-		elements = append(elements, v)
-		return goOnIf(v != nil)
+func (t translator) comprehension(e *syntax.Comprehension) *expression {
+	var list value
+	s, body := t.shortcut, t.expression(e.Body)
+	step := statement(func() flow {
+		v := body.get()
+		s.push(list, v)
+		return goOnIf(v != stopped)
 	})
 	steps := stepsOf(e)
 	for i := len(e.Clauses) - 1; i >= 0; i-- {
@@ -388,14 +323,56 @@ func (t translator) comprehension(e *syntax.Comprehension) expression {
 		case *syntax.ForClause:
 			step = t.loop(c.Vars, c.X, steps, step)
 		case *syntax.IfClause:
-			step = choose(t.expression(c.Cond), step, t.block(nil), stops)
+			step = t.choice(c.Cond, step, nil)
 		}
 	}
-	return func(f frame) (list starlark.Value) {
-		if step(f) == goesOn {
-			list = starlark.NewList(elements)
-		}
-		elements = nil
-		return list
+	return computed(func() value {
+		list = s.newNode(listKind)
+		return valueIf(s.pay(stepsPerNode) && step() == goesOn, list)
+	})
+}
+
+// attribute is x.name, but for a method of a text, a list or a dict, which the shortcut can only call at once.
+func (t translator) attribute(e *syntax.DotExpr) *expression {
+	s, operand, name := t.shortcut, t.expression(e.X), e.Name.Name
+	if name == "value" {
+		return computed(func() value {
+			if o := operand.get(); o.kind() == objectKind {
+				return s.valueOf(o)
+			}
+			return stopped
+		})
 	}
+	return computed(func() value { return s.attribute(operand.get(), name) })
+}
+
+func (s *shortcut) attribute(owner value, name string) value {
+	var own *value // where the call keeps it
+	switch c := &s.machine.context; {
+	case owner.kind() == objectKind && name == "key":
+		if own = &s.held[owner.number()].key; *own == stopped {
+			*own = s.newText(string(s.machine.handles[owner.number()].name))
+		}
+		return *own
+	case owner.kind() == contextKind && name == "now":
+		if err := c.use(); err != nil {
+			return s.check(nil, err)
+		}
+		return whole(int64(c.given.Now))
+	case owner.kind() == contextKind && name == "id":
+		if s.id == stopped {
+			s.id = s.check(c.Attr(name))
+		}
+		return s.id
+	case owner.kind() < objectKind || name == "value":
+		return stopped
+	}
+	if owner, has := s.export(owner).(starlark.HasAttrs); has {
+		v, err := owner.Attr(name)
+		if err != nil {
+			return s.check(nil, err)
+		}
+		return s.bring(s.meter.wrap(v), 1, 0) // ctx.caller is frozen
+	}
+	return stopped
 }

@@ -60,7 +60,7 @@ func TestAJumpOfTheClockStopsNoCall(t *testing.T) {
 
 func TestALowLimitBoundsTheStepsToo(t *testing.T) {
 	const limit = 300 * time.Microsecond
-	if _, cost := runWithin(mustCompile(t, define("while True:\n  pass")), "", nil, limit); cost != (Cost{Time: limit, Exhausted: true}) {
+	if _, cost := runWithin(mustCompile(t, define("while True:\n  pass")), "", nil, limit); cost != (Cost{Time: limit, Steps: 30_000, Exhausted: true}) {
 		t.Errorf("the cost is %+v", cost)
 	}
 }
