@@ -2,7 +2,9 @@ package raftlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -272,4 +274,10 @@ func TestAStoreOfTheSecondLayoutIsRefused(t *testing.T) {
 	if _, err := decodeFormat([]byte("layout 2, cluster version 1, requires 1")); !errors.Is(err, ErrFormat) {
 		t.Error(err)
 	}
+}
+
+// witnessText is the whole of the file as releases up to 86c36ac3 wrote it.
+func witnessText(record uint64) []byte {
+	text := binary.BigEndian.AppendUint64(nil, record)
+	return binary.BigEndian.AppendUint32(text, crc32.Checksum(text, castagnoli))
 }

@@ -70,7 +70,7 @@ func TestTheWitnessOfARealLogHasEachRecordThatIsReportedSynced(t *testing.T) {
 		check(t, err)
 		last, err := countRecords(d.db, testimony{legible: true})
 		check(t, err)
-		if !bytes.Equal(text, witnessText(last)) || d.Counter() != last {
+		if !bytes.HasPrefix(text, witnessText(last)) || d.Counter() != last {
 			t.Fatalf("after record %d the witness says %x, and the counter %d", last, text, d.Counter())
 		}
 	}
