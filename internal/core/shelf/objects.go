@@ -26,7 +26,8 @@ type Objects struct {
 	// added counts the objects that have come since the last Pack.
 	added int
 	// changes is nil until the first Contents.
-	changes *changeMeter
+	changes     *changeMeter
+	lastChanges *LastChanges
 
 	// committed is set in a draft, to the objects of the state that it runs ahead of.
 	committed *Objects
@@ -177,6 +178,7 @@ func (t *Objects) edit(key object.Key) *object.Object {
 		return nil
 	}
 	t.changes.note(u)
+	t.lastChanges.note(key)
 	u.was = ""
 	return &u.Object
 }
@@ -184,6 +186,7 @@ func (t *Objects) edit(key object.Key) *object.Object {
 // add stores a copy of an object that is not here.
 func (t *Objects) add(o *object.Object) {
 	t.link(copyOf(o))
+	t.lastChanges.note(o.Key)
 	t.added++
 }
 
