@@ -40,6 +40,7 @@ type walFile struct {
 	vfs.File
 	ring    durableWriter
 	witness *witness
+	direct  bool
 	start   int64
 	tail    []byte
 	synced  int   // of tail
@@ -55,8 +56,7 @@ func throughRing(file vfs.File, w *witness) vfs.File {
 	if err != nil {
 		return file
 	}
-	rawio.BypassCache(file.Fd())
-	return &walFile{File: file, ring: ring, witness: w}
+	return &walFile{File: file, ring: ring, witness: w, direct: rawio.BypassCache(file.Fd())}
 }
 
 func (f *walFile) Write(p []byte) (int, error) {
@@ -78,7 +78,7 @@ func (f *walFile) SyncData() error {
 		length += zerosAhead
 	}
 	record, note := f.witness.noteFor(f.tail[f.synced:])
-	noted, err := f.ring.WriteDurablyThen(rawio.Extent{File: f.Fd(), Data: f.tail[:length], Offset: f.start}, note)
+	noted, err := f.ring.WriteDurablyThen(rawio.Extent{File: f.Fd(), Data: f.tail[:length], Offset: f.start, Direct: f.direct}, note)
 	if err != nil {
 		return err
 	}

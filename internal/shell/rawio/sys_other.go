@@ -46,7 +46,7 @@ func (*Ring) WriteDurably(uintptr, []byte, int64) error { return errors.ErrUnsup
 func (*Ring) WriteDurablyThen(_, _ Extent) (bool, error) { return false, errors.ErrUnsupported }
 
 // BypassCache does nothing.
-func BypassCache(uintptr) {}
+func BypassCache(uintptr) (direct bool) { return false }
 
 // Close does nothing.
 func (*Ring) Close() error { return nil }
