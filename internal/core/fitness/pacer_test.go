@@ -12,6 +12,8 @@ func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
 		want        time.Duration
 	}{
 		"the usual load":       {30, 10, 1, 0},
+		"a shared machine":     {25, 45, 2, 0},
+		"a shared core":        {50, 50, 1, 24 * time.Millisecond},
 		"half of one core":     {50, 0, 1, 0},
 		"most of one core":     {65, 0, 1, 6 * time.Millisecond},
 		"one busy core of one": {90, 0, 1, 24 * time.Millisecond},
