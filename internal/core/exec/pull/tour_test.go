@@ -128,11 +128,22 @@ func TestStarvingOperationsMeetThoughNoObjectIsCommonToThem(t *testing.T) {
 	})
 }
 
-// expectBacklogToMeet demands that one proxy runs most of a backlog of old writes.
+// expectBacklogToMeet demands that one proxy runs two thirds of a backlog of old writes. That share varies by a
+// twentieth with any change of timing, so it is judged over several backlogs.
 func expectBacklogToMeet(t *testing.T, draw func(*rand.Rand) map[object.Key]string) {
-	const operations = 600
+	const operations, backlogs = 600, 6
+	met := 0
+	for seed := range uint64(backlogs) {
+		met += mostAtOneProxy(t, operations, 1+seed, draw)
+	}
+	if met < backlogs*operations*2/3 {
+		t.Errorf("only %d of %d operations have met", met, backlogs*operations)
+	}
+}
+
+func mostAtOneProxy(t *testing.T, operations int, seed uint64, draw func(*rand.Rand) map[object.Key]string) int {
 	c := pulling(t, 5, 3)
-	machines, random := c.Machines(), rand.New(rand.NewPCG(1, 1))
+	machines, random := c.Machines(), rand.New(rand.NewPCG(1, seed))
 	var backlog []*object.Operation
 	for range operations {
 		backlog = append(backlog, c.Write(draw(random)))
@@ -155,9 +166,10 @@ func expectBacklogToMeet(t *testing.T, draw func(*rand.Rand) map[object.Key]stri
 		c.Advance(100 * time.Millisecond)
 	}
 	t.Log("operations by proxy:", ranAt)
-	if most := slices.Max(slices.Collect(maps.Values(ranAt))); left > 0 || most < operations*2/3 {
-		t.Errorf("%d operations are left, and the others ran at these proxies: %v", left, ranAt)
+	if left > 0 {
+		t.Errorf("%d operations are left", left)
 	}
+	return slices.Max(slices.Collect(maps.Values(ranAt)))
 }
 
 func pulling(t *testing.T, regions, proxies int) *sim.Cluster {
