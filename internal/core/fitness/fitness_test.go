@@ -143,7 +143,7 @@ func TestTheWorseTheLossTheSoonerItShows(t *testing.T) {
 		}
 		return passed
 	}
-	for stopped, want := range map[time.Duration]time.Duration{80 * ms: 500 * ms, 30 * ms: 3 * time.Second, 15 * ms: time.Minute} {
+	for stopped, want := range map[time.Duration]time.Duration{80 * ms: 500 * ms, 30 * ms: 2600 * ms, 15 * ms: time.Minute} {
 		if got := showsAfter(stopped); got != want {
 			t.Errorf("stops of %v show after %v, want %v", stopped, got, want)
 		}
