@@ -10,7 +10,7 @@ import (
 // changesKind is the event that has patches to the last states of some keys. docs/watching.md has its format.
 const changesKind EventKind = "changes"
 
-// plainKeys is the most that a proxy of the first release takes. It knows no groups, so those are only for more.
+// plainKeys is the most that are named one by one, which keeps a short URL easy to read. More are put in groups.
 const plainKeys = 64
 
 // keyParts cuts a key's last segment from its folder and its region.

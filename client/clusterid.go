@@ -3,7 +3,6 @@ package client
 import "context"
 
 // ClusterID tells this cluster from any other, such as one that has been restored from its backup.
-// It is empty if the proxy that answers is of a release before cluster version 3.
 func (c *Client) ClusterID(ctx context.Context) (string, error) {
 	status, err := c.localStatus(ctx, "")
 	return status.ClusterID, err

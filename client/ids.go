@@ -75,7 +75,7 @@ type toldEpoch struct {
 	at     time.Time
 }
 
-// learn takes a success without an epoch for a sign that there is none, as before cluster version 2.
+// learn takes a success without an epoch to confirm the last, so that a balancer that strips the header doubles no requests.
 func (e *epoch) learn(req *http.Request, resp *http.Response) {
 	switch told := resp.Header.Get("Fletch-Epoch"); {
 	case told == "0":

@@ -35,7 +35,7 @@ func newLease(askedAt, headAt time.Time) *lease {
 }
 
 // renew takes a comment, and reports whether it was a heartbeat. It allows for a proxy's clock that is slower than ours
-// by a thousandth. A proxy from before cluster version 2 names no end.
+// by a thousandth. A heartbeat need not name its end.
 func (l *lease) renew(comment string) bool {
 	ageText, endText, hasEnd := strings.Cut(comment, " ")
 	age, isNumber := parseMillis(ageText)

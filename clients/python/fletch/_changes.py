@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator
 from urllib.parse import quote
 
-PLAIN_KEYS = 64  # the most that a proxy of the first release takes. It knows no groups, so those are only for more
+PLAIN_KEYS = 64  # the most that are named one by one, which keeps a short URL easy to read. More are put in groups
 _KEY_PARTS = re.compile(r"([\w.:/-]*/|)([\w.:-]*)(@[\w.:-]*|)", re.ASCII)
 _STATE = re.compile(rb'\{"key":"([^"]*)","version":(\d+)(?:,"value":(.*))?\}', re.DOTALL)
 _BASE, _ZERO, _FINAL_ZERO = 47, ord("!"), ord("P")

@@ -76,7 +76,7 @@ class Cluster:
         response = connection.getresponse()
         _clock.cluster.learn(response, sent_ms)
         self._epoch = response.getheader("Fletch-Epoch") or self._epoch
-        if response.getheader("Fletch-Epoch") or response.status == 200:  # a success without one shows that there is none, as before cluster version 2
+        if response.getheader("Fletch-Epoch") or response.status == 200:  # a balancer may strip the header
             self._epoch_heard = Moment()
         if operation and response.status == 200 and (time_ms := response.getheader("Fletch-Time", "")).isdecimal():
             self._told = int(time_ms), sent

@@ -24,8 +24,7 @@ class Lease:
     def renew(self, comment: bytes) -> bool:
         """Takes a comment, and reports whether it was a heartbeat.
 
-        It allows for a proxy's clock that is slower than ours by a thousandth. A proxy from before
-        cluster version 2 names no end.
+        It allows for a proxy's clock that is slower than ours by a thousandth. A heartbeat need not name its end.
         """
         heartbeat = re.fullmatch(rb"(\d+)(?: (\d+))?", comment)
         if not heartbeat:

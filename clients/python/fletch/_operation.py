@@ -109,7 +109,7 @@ def _refuses_every_copy(proxy: Proxy, request: Request, failure: Failure, age: f
     """Whether a write's refusal is true even if a balancer has sent it more than once.
 
     A proxy says which address the client must have dialled for that, and how far back it remembers copies; a fifth of that allows for the clocks' rates.
-    One of the first release says neither, and is believed only about the request's form.
+    A refusal that says neither is believed only about the request's form.
     """
     if failure.sure_for:
         return failure.sure_for == "*" or failure.sure_for.lower() == proxy.address and age < failure.sure_within * 0.8

@@ -1,4 +1,4 @@
-/** The most keys that a proxy of the first release takes. It knows no groups, so those are only for more. */
+/** The most keys that are named one by one, which keeps a short URL easy to read. More are put in groups. */
 const plainKeys = 64;
 
 /** Leaves unescaped what may be, since the line of a request is limited. */

@@ -56,16 +56,13 @@ export class Cluster {
    */
   async fetch(url: string, init: RequestInit, about: { target?: string; operation?: boolean } = {}): Promise<Response> {
     const headers = new Headers(init.headers);
-    // A proxy of the first release does not allow a page these headers. None is left once an epoch is told.
-    if (!inBrowser || this.#epoch !== undefined) {
-      const date = reckon(this.#told);
-      if (date) headers.set("Fletch-Sent", String(Math.max(date, reckon(this.#floor))));
-      if (about.target) headers.set("Fletch-Target", about.target);
-    }
+    const date = reckon(this.#told);
+    if (date) headers.set("Fletch-Sent", String(Math.max(date, reckon(this.#floor))));
+    if (about.target) headers.set("Fletch-Target", about.target);
     const sent = new Moment();
     const response = await fetchAndSetClock(url, { ...init, headers });
     this.#epoch = response.headers.get("Fletch-Epoch") ?? this.#epoch;
-    // A success without an epoch shows that there is none, as before cluster version 2.
+    // A balancer may strip the header.
     if (response.headers.has("Fletch-Epoch") || response.status === 200) this.#epochHeard = new Moment();
     const ms = Number(response.headers.get("Fletch-Time"));
     if (about.operation && response.status === 200 && Number.isSafeInteger(ms) && ms > 0) {

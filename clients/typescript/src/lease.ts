@@ -40,7 +40,7 @@ export class Lease {
 
   /**
    * Takes a block of the stream, and reports whether it was a heartbeat. It allows for a proxy's clock that is
-   * slower than ours by a thousandth. A proxy from before cluster version 2 names no end.
+   * slower than ours by a thousandth. A heartbeat need not name its end.
    */
   renew(block: string): boolean {
     const [, age, end] = /^: (\d+)(?: (\d+))?$/.exec(block) ?? [];

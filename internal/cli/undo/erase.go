@@ -67,9 +67,6 @@ func ErasuresAtOnce(ctx context.Context, c *client.Client, keys int) (int, error
 // It returns a version that covers the key's values so far, also those that feeds have dropped.
 func prepareErasure(ctx context.Context, c *client.Client, key string) (last uint64, err error) {
 	all, err := c.ErasuresFor(ctx, key)
-	if hasStatus(err, http.StatusBadRequest) { // 4fe11fcb takes no key, and remembers no erasure that has ended
-		all, err = c.Erasures(ctx)
-	}
 	if err != nil {
 		return 0, err
 	}
