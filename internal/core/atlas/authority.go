@@ -114,7 +114,7 @@ func (a *Atlas) KeyLost(ca *Authority) bool {
 	return len(ca.Certificate) > 0 && len(a.Keeping(ca, Leaving)) == 0
 }
 
-func (a *Atlas) changeAuthority(c *AuthorityChange) error {
+func (a editor) changeAuthority(c *AuthorityChange) error {
 	switch {
 	case len(a.Authorities) == 0:
 		return errors.New("this cluster has no certificate authority")
@@ -134,7 +134,7 @@ func (a *Atlas) changeAuthority(c *AuthorityChange) error {
 	return nil
 }
 
-func (a *Atlas) finishRotation(began Version) error {
+func (a editor) finishRotation(began Version) error {
 	next := a.NextAuthority()
 	switch {
 	case a.Authorities[0].Began == began:
@@ -149,12 +149,12 @@ func (a *Atlas) finishRotation(began Version) error {
 }
 
 // keptSafely reports whether a keeper that is up has the key, and no other that is up still lacks it.
-func (a *Atlas) keptSafely(ca *Authority) bool {
+func (a editor) keptSafely(ca *Authority) bool {
 	lacks := func(k Keeper) bool { return k.State == Fetching && a.Proxy(k.Proxy).State == Up }
 	return len(a.Keeping(ca, Up)) > 0 && !slices.ContainsFunc(ca.Keepers, lacks)
 }
 
-func (a *Atlas) cancelRotation(began Version) error {
+func (a editor) cancelRotation(began Version) error {
 	if a.Authorities[0].Began == began {
 		return errors.New("that rotation has been finished")
 	}
@@ -166,13 +166,13 @@ func (a *Atlas) cancelRotation(began Version) error {
 
 // dropAuthority also revokes the join tokens that pin it. Whoever has its key could have
 // posed as the cluster, and been shown them.
-func (a *Atlas) dropAuthority(i int) {
+func (a editor) dropAuthority(i int) {
 	began := a.Authorities[i].Began
 	a.Authorities = slices.Delete(a.Authorities, i, i+1)
 	a.Tokens = slices.DeleteFunc(a.Tokens, func(t Token) bool { return t.Pins == began })
 }
 
-func (a *Atlas) nameKeepers(names KeeperNames) error {
+func (a editor) nameKeepers(names KeeperNames) error {
 	for _, name := range names {
 		if p := a.ProxyNamed(name); p == nil || p.State == Leaving {
 			return fmt.Errorf("there is no proxy named %q, or it is leaving", name)
@@ -183,7 +183,7 @@ func (a *Atlas) nameKeepers(names KeeperNames) error {
 }
 
 // checkKeepersStay refuses to let the last of the keepers that an operator has named leave with the key.
-func (a *Atlas) checkKeepersStay(leaving []string) error {
+func (a editor) checkKeepersStay(leaving []string) error {
 	goes := func(name string) bool { return slices.Contains(leaving, name) }
 	stays := func(name string) bool {
 		p := a.ProxyNamed(name)
@@ -196,7 +196,7 @@ func (a *Atlas) checkKeepersStay(leaving []string) error {
 }
 
 // hearKeeper notes what a keeper has. Each keeper of a new authority makes a key, and the first to report wins.
-func (a *Atlas) hearKeeper(r *KeyReport) {
+func (a editor) hearKeeper(r *KeyReport) {
 	ca := a.Authority(r.Authority)
 	if ca == nil || ca.Keeper(r.Proxy) == nil {
 		return

@@ -13,7 +13,7 @@ func TestSnapshotsLeaveAPlaceForABackup(t *testing.T) {
 			if id < "a" {
 				id = SnapshotCutID(strings.Repeat(id, snapshotRandom))
 			}
-			if err := a.keepCut(Cut{ID: id}); (err != nil) != (i == len(cuts)-1) {
+			if err := (editor{Atlas: a}).keepCut(Cut{ID: id}); (err != nil) != (i == len(cuts)-1) {
 				t.Errorf("cut %d of %s gets %v", i, cuts, err)
 			}
 		}

@@ -38,8 +38,8 @@ func (a *Atlas) MayHaveHad(key object.Key) bool {
 }
 
 // erase takes the place of any earlier erasure of the key.
-func (a *Atlas) erase(e Erasure, now object.Millis) error {
-	e.ID, e.At = a.Version, now
+func (a editor) erase(e Erasure) error {
+	e.ID, e.At = a.Version, a.now
 	others := make([]Erasure, 0, len(a.Erasures)+1)
 	for _, earlier := range a.Erasures {
 		e.At = max(e.At, earlier.At)
@@ -64,6 +64,6 @@ func CheckErasures(others int) error {
 	return nil
 }
 
-func (a *Atlas) endErasures(through Version) {
+func (a editor) endErasures(through Version) {
 	a.Erasures = slices.DeleteFunc(slices.Clone(a.Erasures), func(e Erasure) bool { return e.ID <= through })
 }

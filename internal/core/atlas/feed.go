@@ -93,7 +93,7 @@ func (a *Atlas) findFeed(is func(Feed) bool) *Feed {
 }
 
 // putFeed creates a feed, or changes the limits of the one with that name.
-func (a *Atlas) putFeed(f Feed, now object.Millis) error {
+func (a editor) putFeed(f Feed) error {
 	switch known := a.FeedNamed(f.Name); {
 	case known != nil && known.Prefix != f.Prefix:
 		return fmt.Errorf("the feed %s has the prefix %q, which cannot change: remove it, or choose another name", f.Name, known.Prefix)
@@ -105,7 +105,7 @@ func (a *Atlas) putFeed(f Feed, now object.Millis) error {
 	case a.Restoring():
 		return errors.New("a restore is under way, whose objects a feed would miss: wait until it has finished")
 	}
-	f.ID, f.LostBefore, f.Birth = a.Version, nil, &FeedBirth{Asked: now}
+	f.ID, f.LostBefore, f.Birth = a.Version, nil, &FeedBirth{Asked: a.now}
 	for i := range a.Shelves {
 		if s := &a.Shelves[i]; s.State == Lost && !s.Recovering() {
 			f.LostBefore = append(f.LostBefore, s.ID)
@@ -115,6 +115,6 @@ func (a *Atlas) putFeed(f Feed, now object.Millis) error {
 	return nil
 }
 
-func (a *Atlas) removeFeed(name string) {
+func (a editor) removeFeed(name string) {
 	a.Feeds = slices.DeleteFunc(a.Feeds, func(f Feed) bool { return f.Name == name })
 }

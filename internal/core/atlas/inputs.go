@@ -130,7 +130,7 @@ func (a *Atlas) AwaitsApproval(successor *Shelf) bool {
 }
 
 // approve names a plan by its successor, which never has another.
-func (a *Atlas) approve(id object.ShelfID) error {
+func (a editor) approve(id object.ShelfID) error {
 	switch s := a.Shelf(id); {
 	case s == nil || !s.Recovery.Complete():
 		return fmt.Errorf("there is no plan %d: it is not made yet, or has been replaced by a newer one, which needs a review of its own", id)

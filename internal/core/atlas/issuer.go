@@ -44,7 +44,7 @@ func (a *Atlas) Issuer(name string) *Issuer {
 
 // checkNotOvertaken turns down a registration whose fetched keys may be older than the atlas's.
 // A removed issuer leaves no record, so unless the name is this issuer's already, any change of the list counts.
-func (a *Atlas) checkNotOvertaken(fetched *Issuer) error {
+func (a editor) checkNotOvertaken(fetched *Issuer) error {
 	old := a.Issuer(fetched.Name)
 	if (old == nil || old.ID != fetched.ID) && fetched.KeysURL != "" && a.Changed.Issuers > fetched.Changed {
 		return fmt.Errorf("the issuers have changed while the keys of %s were being fetched: ask again", fetched.Name)
@@ -55,7 +55,7 @@ func (a *Atlas) checkNotOvertaken(fetched *Issuer) error {
 	return nil
 }
 
-func (a *Atlas) putIssuer(issuer Issuer) error {
+func (a editor) putIssuer(issuer Issuer) error {
 	for _, other := range a.Issuers {
 		switch {
 		case other.Name == issuer.Name:
@@ -75,7 +75,7 @@ func (a *Atlas) putIssuer(issuer Issuer) error {
 }
 
 // setKeys turns down a fetch that has been overtaken, which could bring back a withdrawn key.
-func (a *Atlas) setKeys(fetched *IssuerKeys) error {
+func (a editor) setKeys(fetched *IssuerKeys) error {
 	issuer := a.Issuer(fetched.Name)
 	if issuer == nil || issuer.Changed != fetched.Replaces {
 		return fmt.Errorf("the issuer %s has changed since these keys were fetched", fetched.Name)
@@ -85,7 +85,7 @@ func (a *Atlas) setKeys(fetched *IssuerKeys) error {
 	return nil
 }
 
-func (a *Atlas) removeIssuer(name string) {
+func (a editor) removeIssuer(name string) {
 	if a.Issuer(name) != nil {
 		a.Changed.Issuers = a.Version // Stamp comes too late for a registration in this same version
 	}

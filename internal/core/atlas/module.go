@@ -55,14 +55,14 @@ func (a *Atlas) Module(name string) *Module {
 }
 
 // checkCurrent refuses a deploy that was meant to replace another version. Its sender may have read an old atlas.
-func (a *Atlas) checkCurrent(name string, version uint64) error {
+func (a editor) checkCurrent(name string, version uint64) error {
 	if m := a.Module(name); version != 0 && m != nil && m.Version != version {
 		return fmt.Errorf("%s is at version %d, not %d: look at its versions, and ask again", name, m.Version, version)
 	}
 	return nil
 }
 
-func (a *Atlas) deploy(m Module) error {
+func (a editor) deploy(m Module) error {
 	m.Deployed = a.Version
 	switch old := a.Module(m.Name); {
 	case old == nil && m.Removed():

@@ -8,7 +8,7 @@ import (
 )
 
 // requireFormat is the first step in raising the cluster version. See controller/upgrade.go.
-func (a *Atlas) requireFormat(v format.Version) error {
+func (a editor) requireFormat(v format.Version) error {
 	if v < a.Format.Required {
 		return fmt.Errorf("the cluster has gone on to version %d, and its version never falls", a.Format.Required)
 	}
@@ -23,7 +23,7 @@ func (who *JoinRequest) formats() format.Range { return cmp.Or(who.Formats, form
 
 // join admits a proxy whose build can run in the cluster. Any other would remove the earlier
 // proxy of its name for nothing, and would hold up a version that is rising.
-func (a *Atlas) join(who *JoinRequest) error {
+func (a editor) join(who *JoinRequest) error {
 	if err := who.formats().Check(a.Format); err != nil {
 		return err
 	}

@@ -45,21 +45,21 @@ func (o *offset) narrow(later offset) (fits bool) {
 }
 
 // noteWall takes a voter's wall clock, as it was at some time since a stamp.
-func (g *Group) noteWall(known *offset, wall object.Millis, stamp time.Duration) {
-	now := g.host.Now
+func (k *timekeeper) noteWall(known *offset, wall object.Millis, stamp time.Duration) {
+	now := k.host.Now
 	if !known.narrow(offsetOf(wall, min(stamp, now), now)) {
-		g.lead.steadySince = now + 1 // what was stamped now may be from before a freeze
+		k.term.steadySince = now + 1 // what was stamped now may be from before a freeze
 	}
 }
 
 // SteadySince is the time from which this leader's monotonic clock has kept pace with all the wall clocks that
 // it has heard. No span that began earlier can be trusted. Jumped is false if that is the start of
 // its term. Both are zero if the replica does not lead.
-func (g *Group) SteadySince() (since time.Duration, jumped bool) {
-	l := g.lead
+func (k *timekeeper) SteadySince() (since time.Duration, jumped bool) {
+	l := k.term
 	if l == nil {
 		return 0, false
 	}
-	g.noteWall(&l.ownOffset, g.host.Wall, g.host.Now)
+	k.noteWall(&l.ownOffset, k.host.Wall, k.host.Now)
 	return l.steadySince, l.steadySince > l.since
 }

@@ -31,7 +31,7 @@ type timeCheck struct {
 // AskTime has the voters asked for their clocks, and returns a stamp for WallSince. All who ask
 // before the next message leaves share its answer.
 func (g *Group) AskTime() (stamp time.Duration) {
-	l := g.lead
+	l, clocks := g.lead, g.timekeeper.term
 	if l == nil {
 		return g.host.Now // and nothing will answer
 	}
@@ -39,7 +39,7 @@ func (g *Group) AskTime() (stamp time.Duration) {
 	l.urgentStamp = stamp
 	g.Confirm(func() {
 		if _, checked := g.WallSince(stamp); !checked {
-			l.timeCheck.askAllUntil = g.host.Now + silence
+			clocks.askAllUntil = g.host.Now + silence
 			g.Confirm(func() {})
 		}
 	})
@@ -47,58 +47,62 @@ func (g *Group) AskTime() (stamp time.Duration) {
 }
 
 // WallSince is Wall, if answers to a stamp or to later ones show that it does not lag by more than clockSlack.
-func (g *Group) WallSince(stamp time.Duration) (wall object.Millis, checked bool) {
-	possible := g.possibleMedians(make([]Epoch, 0, 8), stamp)
+func (k *timekeeper) WallSince(stamp time.Duration) (wall object.Millis, checked bool) {
+	possible := k.possibleMedians(make([]Epoch, 0, 8), stamp)
 	if len(possible) == 0 {
 		return 0, false
 	}
-	wall, known := g.Wall()
-	limit := EpochOf(wall, g.host.Now) + Epoch(clockSlack.Milliseconds())
-	return wall, known && (possible[len(possible)-1] <= limit || g.confirmedByReferees(limit, stamp))
+	wall, known := k.Wall()
+	limit := EpochOf(wall, k.host.Now) + Epoch(clockSlack.Milliseconds())
+	return wall, known && (possible[len(possible)-1] <= limit || k.confirmedByReferees(limit, stamp))
 }
 
 // confirmedByReferees reports whether most proxies, and not only those of this region, have answered since a stamp
 // with clocks that are no later than a limit.
-func (g *Group) confirmedByReferees(limit Epoch, stamp time.Duration) bool {
-	referees := g.lead.timeCheck.referees
+func (k *timekeeper) confirmedByReferees(limit Epoch, stamp time.Duration) bool {
+	referees := k.term.referees
 	if len(referees) == 0 {
 		return false
 	}
 	confirms := func(id object.ProxyID) bool {
-		if id == g.host.Self {
-			return EpochOf(g.host.Wall, g.host.Now) <= limit
+		if id == k.host.Self {
+			return EpochOf(k.host.Wall, k.host.Now) <= limit
 		}
 		w := referees[id]
-		return w != nil && g.usable(w, stamp) && w.clock.epoch <= limit
+		return w != nil && k.usable(w, stamp) && w.clock.epoch <= limit
 	}
-	all := g.host.Proxies()
-	fromAfar := slices.ContainsFunc(all, func(id object.ProxyID) bool { return !g.host.Near(id) && confirms(id) })
+	all := k.host.Proxies()
+	fromAfar := slices.ContainsFunc(all, func(id object.ProxyID) bool { return !k.host.Near(id) && confirms(id) })
 	return fromAfar && 2*count(all, confirms) > len(all)
 }
 
-// askReferees runs at each heartbeat. It sends nothing while the voters that answer settle the time.
-func (g *Group) askReferees() {
-	c := &g.lead.timeCheck
-	if _, checked := g.WallSince(0); checked {
+// refereesDue runs at each heartbeat, and lists those to ask. There are none while the voters that answer settle the time.
+func (k *timekeeper) refereesDue() []object.ProxyID {
+	c := k.term
+	if _, checked := k.WallSince(0); checked {
 		c.doubtedSince = 0
 	} else if c.doubtedSince == 0 {
-		c.doubtedSince = g.host.Now
+		c.doubtedSince = k.host.Now
 	}
-	possible := g.possibleMedians(make([]Epoch, 0, 8), 0)
-	wall, known := g.Wall()
-	if len(possible) == 0 || known && possible[len(possible)-1].near(EpochOf(wall, g.host.Now)) {
+	possible := k.possibleMedians(make([]Epoch, 0, 8), 0)
+	wall, known := k.Wall()
+	if len(possible) == 0 || known && possible[len(possible)-1].near(EpochOf(wall, k.host.Now)) {
 		c.referees = nil
-		return
+		return nil
 	}
 	if c.referees == nil {
 		c.referees = map[object.ProxyID]*clockAnswer{}
 	}
-	all := g.host.Proxies()
-	if c.doubtedSince != 0 && g.host.Now-c.askedAt < fanout.ShortPause(len(all), c.askedAt-c.doubtedSince) {
-		return
+	all := k.host.Proxies()
+	if c.doubtedSince != 0 && k.host.Now-c.askedAt < fanout.ShortPause(len(all), c.askedAt-c.doubtedSince) {
+		return nil
 	}
-	c.askedAt = g.host.Now
-	for _, id := range all {
+	c.askedAt = k.host.Now
+	return all
+}
+
+func (g *Group) askReferees() {
+	for _, id := range g.refereesDue() {
 		if id != g.host.Self {
 			g.host.Send(id, &Message{Group: g.id, Type: uint8(msgAskClock), Term: g.lead.term, Stamp: g.stamp()})
 		}
@@ -130,16 +134,16 @@ func (h *Host) TakeClockMessage(from object.ProxyID, m *Message) bool {
 	return true
 }
 
-func (g *Group) hearReferee(from object.ProxyID, m *Message) {
-	if g.lead == nil || m.Term != g.lead.term || g.lead.timeCheck.referees == nil {
+func (k *timekeeper) hearReferee(from object.ProxyID, m *Message) {
+	if k.term == nil || m.Term != k.term.number || k.term.referees == nil {
 		return
 	}
-	if last := g.lead.timeCheck.referees[from]; last == nil || m.Stamp > last.clockFrom {
-		g.lead.timeCheck.referees[from] = &clockAnswer{reading{EpochOf(m.Wall, g.host.Now), g.host.Now}, m.Stamp}
+	if last := k.term.referees[from]; last == nil || m.Stamp > last.clockFrom {
+		k.term.referees[from] = &clockAnswer{reading{EpochOf(m.Wall, k.host.Now), k.host.Now}, m.Stamp}
 	}
 }
 
 // Timeless reports whether this replica leads, and has for a while been unable to tell a call the time.
-func (g *Group) Timeless() bool {
-	return g.lead != nil && g.lead.timeCheck.doubtedSince != 0 && g.host.Now-g.lead.timeCheck.doubtedSince > silence
+func (k *timekeeper) Timeless() bool {
+	return k.term != nil && k.term.doubtedSince != 0 && k.host.Now-k.term.doubtedSince > silence
 }
