@@ -20,6 +20,6 @@ func (s *Store) setAside(log *replica.Saved) error {
 		return err
 	}
 	copied := replica.Write{Group: log.Group, Drop: true, Snapshot: log.Snapshot, Entries: log.Entries, Vote: &log.Vote}
-	err = aside.commit(&commit{batch: aside.begin(aside.db.NewBatch())}, &inbox{steps: []step{{Write: copied}}})
+	err = aside.commit(&commit{batch: aside.db.NewBatch()}, &inbox{steps: []step{{Write: copied}}})
 	return errors.Join(err, aside.deleteGarbage(), aside.Close())
 }

@@ -35,6 +35,12 @@ func TestGoldenDisk(t *testing.T) {
 			s.Fill(&marks[0])
 			check(t, d.write(replica.Write{Marks: marks}))
 		}
+		file, err := readFile(fs, CounterPath("/data"))
+		check(t, err)
+		if s.Version >= frontSince {
+			s.Line("the front log has %d bytes from %d on, and begins with %x", len(file)-frontStart, frontStart, bytes.TrimRight(file[frontStart:][:sectorSize], "\x00"))
+		}
+		check(t, d.exclusively(d.emptyFront))
 		// A higher one would upgrade the files at once, and so close the way back.
 		s.Line("Pebble's format: %v", d.db.FormatMajorVersion())
 		files, err := fs.List("/data/snapshots")

@@ -63,9 +63,12 @@ func (s *Store) hasSnapshot(id replica.GroupID, index uint64) (bool, error) {
 	return record.head.Index >= index, err
 }
 
-// compact leaves only tables without deleted records, and a new write-ahead log.
+// compact leaves only tables without deleted records, a new write-ahead log, and a blank front log.
 func (s *Store) compact() error {
 	disk, dir := s.config.FS, s.config.FS.PathJoin(s.config.Dir, "log")
+	if err := s.exclusively(s.scrubFront); err != nil {
+		return err
+	}
 	names, err := disk.List(dir)
 	if err != nil {
 		return err
