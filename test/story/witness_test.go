@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -103,6 +104,16 @@ func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) 
 		"its origin, which crashed as it answered": func(d doomedShelf) {
 			origin := d.outsider("osaka")
 			story.Intercept(d.Stage, reportsOn(d.id))
+			d.MustPut(origin.Name, d.key, "1")
+			origin.Crash()
+			origin.Restart()
+		},
+		"its origin, which had just saved its whole table": func(d doomedShelf) {
+			origin := d.outsider("osaka")
+			story.Intercept(d.Stage, reportsOn(d.id))
+			d.MustPut(origin.Name, d.key, "0")
+			d.Advance(200 * time.Millisecond)
+			maps.Copy(d.rollBack, copyDisks(d.Stage))
 			d.MustPut(origin.Name, d.key, "1")
 			origin.Crash()
 			origin.Restart()

@@ -36,7 +36,13 @@ func TestMarksOutlastARestart(t *testing.T) {
 	fs := vfs.NewMem()
 	d := start(t, Config{FS: fs})
 	marks := wire.KnownMarks{{Mark: object.Mark{Shelf: 2, Term: 3, Index: 4}, Atlas: 5}}
-	check(t, d.write(replica.Write{Marks: marks}))
+	recent := func(index uint64) replica.Write {
+		return replica.Write{Marks: wire.KnownMarks{{Mark: object.Mark{Shelf: 7, Term: 3, Index: index}}}, Recent: true}
+	}
+	for _, w := range []replica.Write{recent(1), {Marks: marks}, recent(2), recent(3)} {
+		check(t, d.write(w))
+	}
+	marks = append(marks, recent(3).Marks.(wire.KnownMarks)...)
 	d.close(t)
 	store, contents, err := Open(Config{Dir: "/data", FS: fs})
 	check(t, err)

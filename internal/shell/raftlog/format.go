@@ -16,6 +16,8 @@ var (
 	atlasKey  = []byte("atlas")
 	formatKey = []byte("format")
 	marksKey  = []byte("marks")
+	// recentMarksKey sorts after marksKey.
+	recentMarksKey = []byte("marks, recent")
 )
 
 // formatRecord is the value of formatKey: the cluster version of the atlas beside it. It is plain

@@ -34,6 +34,9 @@ func TestGoldenDisk(t *testing.T) {
 			marks := make(wire.KnownMarks, 1)
 			s.Fill(&marks[0])
 			check(t, d.write(replica.Write{Marks: marks}))
+			if s.Version >= wire.RecentMarksSince {
+				check(t, d.write(replica.Write{Marks: marks, Recent: true}))
+			}
 		}
 		file, err := readFile(fs, CounterPath("/data"))
 		check(t, err)
