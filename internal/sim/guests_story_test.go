@@ -17,7 +17,7 @@ import (
 const tillSource = `
 def buy(objects, args, ctx):
     for o in objects:
-        o.value += 1
+        o.value = (o.value or 0) + 1
     if args:
         ctx.later(args, "till.buy", write = [o.key for o in objects])
     return objects[-1].value
@@ -205,6 +205,16 @@ func TestWhateverNeedsAPinnedCartWaitsForItsReply(t *testing.T) {
 	s.require(string(read.Outcome.Got[0].JSON) != "0" && string(finder.Outcome.Result) != "0", "the old cart has been seen")
 	s.expect(s.bystander, s.cart, "2")
 	s.end()
+}
+
+func TestAListingHasACartThatAGuestHasJustCreated(t *testing.T) {
+	s := newGuestStory(t)
+	s.put(shopper, s.cart, "")
+	_, end := s.serveUnheard(s.buy(""))
+	s.expect("osaka-2", s.block, "1")
+	s.After(time.Second, end)
+	page := s.List("seoul-1", node.Query{Prefix: "cart", Limit: 1000})
+	s.require(slices.Contains(page.Keys, s.cart), "the listing is %s", brief(page))
 }
 
 func TestAnAnswerToAGuestOutlivesItsHomesLeader(t *testing.T) {
