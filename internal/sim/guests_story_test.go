@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/origin"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -155,8 +156,11 @@ func TestAGuestRunsOnceWhileItsCartStaysAtHome(t *testing.T) {
 	s.await("the party", func() bool { return len(*parties) > 0 })
 	end()
 	repeat := func() { s.Inject(s.Machine(shopper), s.Machine("osaka-1"), (*parties)[0]) }
+	s.Machine("osaka-1").Pause() // so that both come in one round
 	repeat()
 	repeat()
+	s.Advance(time.Millisecond)
+	s.Machine("osaka-1").Resume()
 	s.succeeds(answer)
 	s.require(answer.Holder == s.Machine("osaka-1").ID() && s.GuestsRun() == 1, "p%d has answered, after %d guests", answer.Holder, s.GuestsRun())
 	s.await("the host to drop its reply", func() bool { return len(s.state(s.host).GuestLane(s.home).Kept) == 0 })
@@ -209,12 +213,26 @@ func TestWhateverNeedsAPinnedCartWaitsForItsReply(t *testing.T) {
 
 func TestAListingHasACartThatAGuestHasJustCreated(t *testing.T) {
 	s := newGuestStory(t)
+	for i := range origin.MaxPageReads { // enough for a census
+		s.submit("seoul-2", s.Write(map[object.Key]string{object.Key(fmt.Sprintf("cart/%d@seoul", i)): "0"}))
+		s.Advance(2 * time.Millisecond)
+	}
 	s.put(shopper, s.cart, "")
 	_, end := s.serveUnheard(s.buy(""))
 	s.expect("osaka-2", s.block, "1")
 	s.After(time.Second, end)
-	page := s.List("seoul-1", node.Query{Prefix: "cart", Limit: 1000})
-	s.require(slices.Contains(page.Keys, s.cart), "the listing is %s", brief(page))
+	page := s.List("seoul-1", node.Query{Prefix: "cart", Limit: 2 * origin.MaxPageReads})
+	s.require(slices.Contains(page.Keys, s.cart), "the listing has %d keys, and lacks the cart", len(page.Keys))
+}
+
+func TestAWriteThatHasWaitedForAPinFollowsTheReplyInTheLog(t *testing.T) {
+	s := newGuestStory(t)
+	_, end := s.serveUnheard(s.buy(""))
+	write := s.submit(shopper, s.Write(map[object.Key]string{s.cart: "100"}))
+	s.Advance(100 * time.Millisecond)
+	end()
+	s.succeeds(write)
+	s.expect(s.bystander, s.cart, "100")
 }
 
 func TestAnAnswerToAGuestOutlivesItsHomesLeader(t *testing.T) {
@@ -430,6 +448,7 @@ func TestARecoveryAppliesTheReplyToAGuest(t *testing.T) {
 			for _, id := range s.atlas.Shelf(s.shelf).Voters[:3] {
 				s.MachineOf(id).Crash()
 			}
+			s.Advance(15 * time.Second) // until every shelf that they have stranded is known
 			s.declareLost()
 			report := s.recoveryReport()
 			s.require(slices.Contains(report.Revived.Keys, s.cart), "%s", brief(report))
