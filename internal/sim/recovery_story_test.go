@@ -88,6 +88,11 @@ func (m *lostShelf) declareLost() {
 	m.t.Helper()
 	m.require(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "shelf %d is not stranded; its voters are %v and the atlas's %v", m.shelf, m.atlas.Members(m.shelf), m.atlas.Voters)
 	m.Advance(2 * time.Second)
+	doomed := func(s atlas.Shelf) bool { // the same crashes may strand another shelf, and the atlas may take longer to say so
+		running := slices.DeleteFunc(slices.Clone(s.Voters), func(id object.ProxyID) bool { return !m.MachineOf(id).Running() })
+		return s.State == atlas.Open && !s.Stranded && len(running) <= len(s.Voters)/2
+	}
+	m.Until(5*time.Second, func() bool { return !slices.ContainsFunc(m.atlas.Shelves, doomed) })
 	for _, s := range m.atlas.Shelves {
 		if s.Stranded {
 			result := m.Command(m.bystander, atlas.Command{Recover: s.ID, AssumeStopped: !m.atlas.CanFence(&s)})
