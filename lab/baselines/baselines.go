@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/sim/history"
 	"github.com/halden-market/fletch/lab/agent"
 	"github.com/halden-market/fletch/lab/fleet"
@@ -124,7 +125,7 @@ func play(ctx context.Context, driver *load.Driver, site *site, front *front, co
 		return nil, err
 	}
 	const lead = 200 * time.Millisecond
-	start, costs := driver.Now()+lead, make(chan [][]report.Cost, 1)
+	start, costs := driver.Now()+lead, make(chan []phaseCost, 1)
 	go func() { costs <- readPhases(ctx, time.Now().Add(lead), driver, site, config) }()
 	front.playing.Store(true)
 	if err := driver.Play(ctx, start); err != nil {
@@ -132,7 +133,9 @@ func play(ctx context.Context, driver *load.Driver, site *site, front *front, co
 	}
 	phases := report.Phases(&config.Layout.Workload, slices.Concat(driver.Samples()...))
 	for i, cost := range <-costs {
-		phases[i].Charge(cost)
+		p := &phases[i]
+		p.Charge(cost.servers)
+		p.AppCPUUsPerOp = report.Figure(float64(cost.application.Microseconds()) / max(float64(p.AnsweredPerS)*p.Seconds, 1))
 	}
 	if err := driver.Resolve(ctx); err != nil {
 		return nil, err
@@ -141,28 +144,34 @@ func play(ctx context.Context, driver *load.Driver, site *site, front *front, co
 	return phases, driver.Audit(ctx)
 }
 
-// readPhases measures what each server uses in each phase.
-func readPhases(ctx context.Context, start time.Time, driver *load.Driver, site *site, config Config) (phases [][]report.Cost) {
+// phaseCost is what a baseline has used in one phase.
+type phaseCost struct {
+	servers     []report.Cost
+	application time.Duration // of this process
+}
+
+// readPhases measures that for each phase.
+func readPhases(ctx context.Context, start time.Time, driver *load.Driver, site *site, config Config) (phases []phaseCost) {
 	if !fleet.Sleep(ctx, time.Until(start)) {
 		return nil
 	}
 	var steal agent.StealMeter
 	steal.Read()
-	done, used := driver.Progress(), site.usage()
+	done, used, own := driver.Progress(), site.usage(), clock.ProcessTime()
 	for i := range config.Layout.Phases {
 		if !fleet.Sleep(ctx, time.Until(start.Add(config.Layout.Start(i+1)))) {
 			return nil
 		}
-		doneBefore, usedBefore := done, used
+		doneBefore, usedBefore, ownBefore := done, used, own
 		stolen := steal.Read()
-		done, used = driver.Progress(), site.usage()
+		done, used, own = driver.Progress(), site.usage(), clock.ProcessTime()
 		lately := runner.Reading{Phase: i, Progress: done, Costs: slices.Clone(used)}
 		lately.Add(&doneBefore, -1)
 		for server := range used {
 			lately.Costs[server].CPU -= usedBefore[server].CPU
 			lately.Costs[server].Stolen = stolen
 		}
-		phases = append(phases, lately.Costs)
+		phases = append(phases, phaseCost{lately.Costs, own - ownBefore})
 		if config.PhaseEnded != nil {
 			config.PhaseEnded(lately)
 		}

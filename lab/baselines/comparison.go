@@ -65,6 +65,7 @@ func (c *Comparison) add(system string, r *report.Report) {
 		c.row(i+1, "all checkouts p50 ms").Figures[system] = phase.CheckoutP50Ms
 		c.row(i+1, "answered/s").Figures[system] = phase.AnsweredPerS
 		c.row(i+1, "CPU µs an operation").Figures[system] = phase.CPUUsPerOp
+		c.row(i+1, "CPU µs with the application").Figures[system] = phase.CPUUsPerOp + phase.AppCPUUsPerOp
 		names := slices.Sorted(maps.Keys(phase.Classes))
 		for _, name := range names {
 			if strings.HasPrefix(name, "sale_") { // an overloaded sale has no percentiles to compare
@@ -124,7 +125,7 @@ func (c *Comparison) String() string {
 	}
 	_ = columns.Flush() // a Builder never fails
 	out.WriteString("\nIn brackets: how many times better Fletch did.\n")
-	out.WriteString("A baseline's CPU leaves out its application server. Fletch's includes HTTP, JSON and the procedures.\n")
+	out.WriteString("Fletch's CPU includes HTTP, tokens, JSON and the procedures. A baseline's application has no HTTP or tokens, but shares its process with the load.\n")
 	for _, loss := range c.Losses {
 		out.WriteString("Fletch loses in " + loss + "\n")
 	}

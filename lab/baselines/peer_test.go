@@ -61,7 +61,7 @@ func TestPeersKeepThePromises(t *testing.T) {
 			}
 			t.Log(r)
 			phase := r.Phases[0]
-			if !r.OK || r.UnknownOps > 0 || phase.Unanswered > 0 || phase.CPUUsPerOp == 0 {
+			if !r.OK || r.UnknownOps > 0 || phase.Unanswered > 0 || phase.CPUUsPerOp == 0 || phase.AppCPUUsPerOp == 0 {
 				t.Error("not every operation was answered, right and paid for")
 			}
 			// No answer can beat the speed of light to another region's disk.
@@ -253,6 +253,11 @@ func TestComparisonNamesTheLosses(t *testing.T) {
 	c := Compare([]Entry{{System: Fletch, Report: run(30, 50, 100)}, {System: Postgres, Report: run(24, report.Never(), 400)}, {System: Etcd, Report: wrong}})
 	if want := "phase 1, regional_checkout p50 ms: 30.0 against 24.0 for postgres"; len(c.Losses) != 1 || c.Losses[0] != want {
 		t.Errorf("losses: %q", c.Losses)
+	}
+	application := run(24, 50, 80)
+	application.Phases[0].AppCPUUsPerOp = 70
+	if both := Compare([]Entry{{System: Fletch, Report: run(24, 50, 100)}, {System: Postgres, Report: application}}); len(both.Losses) != 1 || !strings.Contains(both.String(), "150.0 (1.50x)") {
+		t.Errorf("with its application:\n%s", both)
 	}
 	if first := c.Rows[0].Name; first != "all checkouts p99 ms" {
 		t.Errorf("the table begins with %s", first)

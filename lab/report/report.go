@@ -176,6 +176,8 @@ type Phase struct {
 	OpsPerCoreS   Figure `json:"ops_per_core_s"`
 	MaxRSSMB      Figure `json:"max_rss_mb"`
 	WANBytesPerOp Figure `json:"wan_bytes_per_op"`
+	// AppCPUUsPerOp is the time of the process that is a baseline's application, and also draws its load. CPUUsPerOp leaves that out.
+	AppCPUUsPerOp Figure `json:"app_cpu_us_per_op,omitempty"`
 	// JWTChecksPerS counts signatures, which a proxy checks when it first sees a token.
 	JWTChecksPerS Figure `json:"jwt_checks_per_s,omitempty"`
 	MovesPerS     Figure `json:"moves_per_s"`
