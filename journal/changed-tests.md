@@ -799,3 +799,17 @@ These verdicts come from reading the changes, unless they name a run.
 | `TestAnErasureOfAnEarlierReleaseKeepsToItsDates` | The same four demands, two days later. Dates of the future have a test of their own, which demands that more is hidden |
 | `TestAStateThatItsShelfContradictsGoesStale` | Stricter: a version alone after a gap must now stay stale. Each case also checks that a read asks for the value just when the feed is stale |
 | The two tests of the note's moving date | Their successors are stricter: real proxies must stop, and a case that was the bound must now be a copy. They had no failed write, and so missed [bug 2360](bugs/bug-2360-a-failed-write-makes-a-copy.md) |
+
+### When versions 1 and 2 went
+[One protocol](one-protocol.md) deleted 20 tests, which its commit lists. These changed, and nobody else has judged them yet.
+
+| Test | Change |
+|---|---|
+| `TestTheAtlasIsRecoveredByTwoProxiesThatAreUp` | Two of six were a minority. Now one of three or four dies, and the others restart. The demands are the same |
+| `TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk` | **Weaker.** No command that we tried leads to a roll of one at version 3. A test of the atlas alone checks the rule |
+| Stories that also ran at version 1 or 2 | They run at 3 and 4 |
+| `TestALeavingProxyStaysWhileAGroupMayNeedIt`, `TestTheLastCopyOfAKeyDoesNotLeave` | The other proxies now report, since a removal needs most of the roll |
+| `TestFullBucketsMoveAFewParcelsAtATime` | Its taker answers flushes. The limits are the same |
+| `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | Its case without second witnesses is gone with version 2 |
+| The audit's `upgrade-raise` | It demands that the version stays until the command, and rises afterwards. It no longer tries features of version 2 before the rise |
+| The audit's `joins-after-recovery` and `joins-during-recovery` | They note the voters once those have rested for ten seconds. The checks are the same |

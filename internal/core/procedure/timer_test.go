@@ -1,6 +1,7 @@
 package procedure
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -84,5 +85,18 @@ func TestReadingTheLargestValueHasTimeOfItsOwn(t *testing.T) {
 		if effects.Outcome.Status != want || cost.Time < MaxTime || cost.Time > 4*MaxTime+time.Millisecond {
 			t.Errorf("%d times slower, after %v: %.100s", slowdown, cost.Time, show(effects))
 		}
+	}
+}
+
+// Bug 2540.
+func TestAKeyFunctionPaysForItsDictOfNamedArguments(t *testing.T) {
+	const items = 100
+	steps := func(parameters string) int {
+		module := mustCompile(t, define(fmt.Sprintf("return max(range(%d), key = lambda %s: x)", items, parameters)))
+		_, cost := runWithin(module, "", func() time.Duration { return 0 }, MaxTime)
+		return int(cost.Steps)
+	}
+	if plain, named := steps("x"), steps("x, **named"); named < plain+items*stepsPerDict {
+		t.Errorf("it pays %d steps with that dict, and %d without", named, plain)
 	}
 }
