@@ -98,7 +98,7 @@ func TestAnAnswerThatIsTakenSteadilyIsNotCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for pause, whole := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
 			near, far := net.Pipe()
-			s.accept(far)
+			s.reception.accept(far)
 			_, err := io.WriteString(near, head("GET /large"))
 			must(t, err)
 			answer, err := http.ReadResponse(bufio.NewReader(near), nil)

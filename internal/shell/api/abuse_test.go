@@ -161,7 +161,7 @@ func TestABrowserKeepsNoAnswerToAServiceToken(t *testing.T) {
 func TestLongRequestsThatNeverEndKeepNoWatchOut(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Read: time.Hour}})
 	long := keyRange(strings.Repeat("k", 100), 0, 64)
-	reading := h.server.buffers.Lent
+	reading := h.server.http1.buffers.Lent
 	var conns []net.Conn
 	for i := range maxLongHeads + 10 {
 		c, err := net.Dial("tcp", h.addr)

@@ -39,6 +39,18 @@ import (
 // A rejection is final for its ID, so all copies share it. But copies without an ID are different
 // operations, and the first may be what the second is rejected for.
 
+// copies judges by these rules.
+type copies struct {
+	backend  Backend
+	self     object.ProxyID
+	secure   bool // clients use TLS
+	attempts *attempts.Ledger
+}
+
+func newCopies(config Config) copies {
+	return copies{config.Backend, config.Self, config.TLS != nil, attempts.NewLedger(config.Self, clock.Mono, config.Restarted)}
+}
+
 // anyAddress, as a problem's SureFor, says that its outcome is true however the request came.
 const anyAddress = "*"
 
@@ -46,7 +58,7 @@ const anyAddress = "*"
 var signsOfResending = []string{"Origin", "Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 
 // allowForCopies makes a problem's outcome true of every copy of its request. The route is nil if it has none.
-func (s *Server) allowForCopies(x *exchange, r *route, p *problem.Problem) {
+func (s *copies) allowForCopies(x *exchange, r *route, p *problem.Problem) {
 	const caveat = "; this copy had no effect, but a balancer or a browser may have sent another that had"
 	identified := len(x.header("Idempotency-Key")) > 0
 	switch {
@@ -91,7 +103,7 @@ func comesAndGoes(p *problem.Problem) bool {
 
 // soleSender is the address to which a client has sent the only copy of a request, or "" if there may be others.
 // If wary, it believes Host only of a sender that will check the address.
-func (s *Server) soleSender(x *exchange, wary bool) string {
+func (s *copies) soleSender(x *exchange, wary bool) string {
 	if x.showsResending() {
 		return ""
 	}
@@ -117,7 +129,7 @@ func (x *exchange) showsResending() bool {
 }
 
 // claim has the request's attempt judged, once. It returns 0 if there is none, or a balancer shows itself and so may choose any proxy.
-func (s *Server) claim(x *exchange) attempts.Standing {
+func (s *copies) claim(x *exchange) attempts.Standing {
 	if x.claim.Standing != 0 || x.reads() {
 		return x.claim.Standing
 	}
@@ -128,7 +140,7 @@ func (s *Server) claim(x *exchange) attempts.Standing {
 }
 
 // checkCopy stops a copy that must not run, since another may be called refused.
-func (s *Server) checkCopy(x *exchange) *problem.Problem {
+func (s *copies) checkCopy(x *exchange) *problem.Problem {
 	switch standing := s.claim(x); {
 	case x.claim.Run != "":
 		p := problem.Unavailable.Because("this proxy has just restarted, and the attempt may be from before that")
@@ -141,11 +153,11 @@ func (s *Server) checkCopy(x *exchange) *problem.Problem {
 }
 
 // isOwnAddress reports whether a Host header names the socket at which a request arrived.
-func (s *Server) isOwnAddress(host string, local net.Addr) bool {
+func (s *copies) isOwnAddress(host string, local net.Addr) bool {
 	socket, isTCP := local.(*net.TCPAddr)
 	named := url.URL{Host: host}
 	usualPort := "80"
-	if s.config.TLS != nil {
+	if s.secure {
 		usualPort = "443"
 	}
 	if !isTCP || cmp.Or(named.Port(), usualPort) != strconv.Itoa(socket.Port) {
@@ -155,7 +167,7 @@ func (s *Server) isOwnAddress(host string, local net.Addr) bool {
 	if socket.IP.Equal(net.ParseIP(name)) || name == "localhost" && socket.IP.IsLoopback() {
 		return true
 	}
-	self := s.backend.Atlas().Proxy(s.config.Self)
+	self := s.backend.Atlas().Proxy(s.self)
 	if self == nil {
 		return false
 	}

@@ -32,7 +32,7 @@ func (t *tape) play(s *Server) {
 	c.Socket.StopTiming()
 	c.Socket.Credit = time.Hour
 	c.Conn = &c.Socket
-	_ = s.http.ServeConn(c)
+	_ = s.http1.shortHeads.ServeConn(c)
 }
 
 // FuzzRequest checks that whatever a client sends, the answer is JSON and not a

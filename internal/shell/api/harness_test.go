@@ -56,7 +56,7 @@ func startAfter(t testing.TB, config Config, change func(*harness)) *harness {
 	config.Log = slog.New(slog.NewTextHandler(&h.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	h.server = New(config)
 	// It seems to have been up for an hour, so that it remembers the whole of a slow attempt.
-	h.server.attempts = attempts.NewLedger(config.Self, func() time.Duration { return clock.Mono() - time.Hour }, config.Restarted)
+	h.server.copies.attempts = attempts.NewLedger(config.Self, func() time.Duration { return clock.Mono() - time.Hour }, config.Restarted)
 	change(h)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

@@ -23,9 +23,9 @@ type lane struct {
 func newLane(t *trunk) *lane {
 	l := &lane{trunk: t}
 	l.stream.Owner = l
-	l.open(t.server, t.server.newConn(laneSocket{lane: l}, t.conn.Address), l.reply)
+	l.open(t.server, t.server.reception.newConn(laneSocket{lane: l}, t.conn.Address), l.reply)
 	l.conn.trunk = t
-	t.server.creditFirstRequest(l.conn)
+	t.server.reception.creditFirstRequest(l.conn)
 	return l
 }
 

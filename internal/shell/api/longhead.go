@@ -59,30 +59,30 @@ func (h *headCopy) replay(p []byte) (n int) {
 }
 
 // serveLongHead takes over a connection whose request has overflowed.
-func (s *Server) serveLongHead(c *conn) {
+func (h *http1) serveLongHead(c *conn) {
 	c.head.state = replaying
-	if !s.buffers.Take(&c.Connection, s.config.Limits.Read/longHeadPatience) {
-		s.refuseLongHead(c)
+	if !h.buffers.Take(&c.Connection, h.limits.Read/longHeadPatience) {
+		h.refuseLongHead(c)
 		return
 	}
-	defer s.buffers.Release(&c.Connection)
-	_ = s.longHeads.ServeConn(c)
+	defer h.buffers.Release(&c.Connection)
+	_ = h.longHeads.ServeConn(c)
 }
 
-func (s *Server) noteProgress(c *conn) {
+func (h *http1) noteProgress(c *conn) {
 	if c.head.state == replaying {
-		s.buffers.Progress(&c.Connection)
+		h.buffers.Progress(&c.Connection)
 	}
 }
 
-func (s *Server) refuseLongHead(c *conn) {
+func (h *http1) refuseLongHead(c *conn) {
 	d := desks.Get().(*desk)
 	defer d.giveBack()
 	p := problem.Overloaded.Because(admit.LargeRequests)
 	if !bytes.HasPrefix(c.head.bytes, []byte("GET ")) {
 		p.Outcome = client.Unknown // the unread headers may show that it has copies: see allowForCopies
 	}
-	s.refuseUnread(&d.ctx, p)
+	h.server.refuseUnread(&d.ctx, p)
 	d.ctx.SetConnectionClose()
 	_ = d.write(c)
 }

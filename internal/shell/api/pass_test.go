@@ -30,9 +30,9 @@ func TestOnlyAnOperatorsHelloShowsAPass(t *testing.T) {
 		go func() { _, _ = operator.Get(ctx, "a") }()
 		raw, err := door.Accept()
 		must(t, err)
-		arrived := h.server.newConn(raw, netip.Prefix{})
+		arrived := h.server.reception.newConn(raw, netip.Prefix{})
 		must(t, arrived.Socket.Await())
-		if h.server.showsPass(arrived) != c.shows {
+		if h.server.reception.showsPass(arrived) != c.shows {
 			t.Errorf("%+v: it is taken for the opposite", c)
 		}
 		cancel()

@@ -45,9 +45,9 @@ const (
 )
 
 // leaveToCrew returns once the connection has ended, is parked, or is no longer regular.
-func (s *Server) leaveToCrew(c *conn) {
+func (h *http1) leaveToCrew(c *conn) {
 	p := &post{watch: rawio.WatchOf(c.Socket.Conn)}
-	p.open(s, c, p.write)
+	p.open(h.server, c, p.write)
 	p.free.L = &p.mu
 	c.Socket.Rest()
 	p.watch.Begin()

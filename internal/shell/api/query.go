@@ -106,7 +106,7 @@ func (s *Server) checkInputs(x *exchange, r *route) *problem.Problem {
 		return nil
 	}
 	takes := inputIndex[[2]string{r.method, r.pattern}]
-	if p := cmp.Or(x.checkTarget(), s.checkCopy(x)); p != nil {
+	if p := cmp.Or(x.checkTarget(), s.copies.checkCopy(x)); p != nil {
 		return p
 	}
 	if p := x.checkQuery(takes.query); p != nil {

@@ -21,7 +21,7 @@ func TestARequestThatTheProxyCutsShortIsNotCalledMalformed(t *testing.T) {
 	c.Conn = &c.Socket
 	go func() {
 		defer server.Close()
-		_ = h.server.http.ServeConn(c)
+		_ = h.server.http1.shortHeads.ServeConn(c)
 	}()
 	say := func(text string) {
 		_, err := io.WriteString(client, text)
