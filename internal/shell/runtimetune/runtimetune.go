@@ -2,7 +2,7 @@
 // processors it uses, when it collects garbage, and the size of the heap's pages.
 //
 // A proxy usually runs on one processor, so that passing work from one goroutine
-// to another wakes no thread. It takes one more whenever it fills those that it has. Background
+// to another wakes no thread. It takes a second while it is very busy. Background
 // work borrows more, because it would otherwise hold up requests for 10 ms at a time.
 package runtimetune
 
@@ -20,15 +20,16 @@ import (
 	"github.com/halden-market/fletch/internal/shell/rawio"
 )
 
-// profile is how much memory Go's runtime may use.
+// profile is how much of the machine Go's runtime may use.
 type profile struct {
+	processors int
 	// The heap may grow by ample between collections, as far as that stays within budget.
 	ample, budget uint64
 }
 
 var (
-	usualProfile = profile{ample: 48 << 20, budget: 160 << 20}
-	busyProfile  = profile{ample: 112 << 20, budget: 340 << 20}
+	usualProfile = profile{processors: 1, ample: 48 << 20, budget: 160 << 20}
+	busyProfile  = profile{processors: 2, ample: 112 << 20, budget: 340 << 20}
 	// rushedProfile is only for the heap, and for when even a busy one's collections are frequent.
 	rushedProfile = profile{ample: rushedRoom * busyProfile.ample, budget: rushedRoom * busyProfile.budget}
 )
@@ -40,10 +41,11 @@ func (p profile) room(live, scanned uint64) uint64 {
 }
 
 const (
-	// Beyond mostProcessors, the core's one thread is the limit.
-	mostProcessors = 4
-	tuneEvery      = 100 * time.Millisecond
-	// Collections that come within frequent of each other take a good part of a small machine, which never gets a second processor.
+	// The profile changes when the process uses this many cores. The same work takes a
+	// quarter more on two processors, so the second must be given back early.
+	busyAbove, usualBelow = 0.95, 0.9
+	tuneEvery             = 100 * time.Millisecond
+	// Collections that come within frequent of each other take a good part of a small machine, which never gets to busyAbove.
 	frequent = 5 * time.Second
 	// rushedRoom is how many times a busy heap's room a rushed one has.
 	rushedRoom = 4
@@ -111,7 +113,7 @@ func Tune(limit int) {
 		debug.SetMemoryLimit(int64(limit))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		adjust(func() { processors.most, processors.profile = max(runtime.GOMAXPROCS(0), 2), 1 })
+		adjust(func() { processors.most, processors.profile = max(runtime.GOMAXPROCS(0), 2), usualProfile.processors })
 	}
 	if ring, err := rawio.NewRing(); err != nil {
 		BorrowProc() // for good, since every sync will hold a thread
@@ -124,29 +126,17 @@ func Tune(limit int) {
 
 func tune(heap *collector, collects bool) {
 	var use cpuMeter
-	for wanted := 1; ; time.Sleep(tuneEvery) {
-		wanted = processorsFor(use.read(wanted), wanted)
-		adjust(func() { processors.profile = min(wanted, cores) })
-		if collects && wanted > 1 {
-			heap.review(busyProfile)
-		} else if collects {
-			heap.review(usualProfile)
+	for p := usualProfile; ; time.Sleep(tuneEvery) {
+		if cores := use.read(); cores > busyAbove {
+			p = busyProfile
+		} else if cores < usualBelow {
+			p = usualProfile
+		}
+		adjust(func() { processors.profile = min(p.processors, cores) })
+		if collects {
+			heap.review(p)
 		}
 	}
-}
-
-// processorsFor is how many a process should have next, which uses some cores' time on so many. The core has one thread, and
-// the others see to clients and peers. The same work takes a quarter more on two, so each is given back as soon as the rest will do.
-func processorsFor(use float64, has int) int {
-	const full, enough = 0.9, 0.85 // of each, beside slack for the first
-	const slack = 0.05
-	switch {
-	case use > slack+full*float64(has):
-		return min(has+1, mostProcessors)
-	case use < slack+enough*float64(has-1):
-		return max(has-1, 1)
-	}
-	return has
 }
 
 // collector starts collections on borrowed processors, long before Go would. Go starts each as
@@ -280,13 +270,13 @@ type cpuMeter struct {
 	at    time.Time
 }
 
-func (m *cpuMeter) read(processors int) float64 {
+func (m *cpuMeter) read() float64 {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
 	used, now := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), time.Now()
 	if !m.at.IsZero() {
-		// One reading counts for little more than its processors, or each piece of background work would change the profile.
-		m.cores += (min(float64(used-m.used)/float64(now.Sub(m.at)), float64(processors)+0.1) - m.cores) / 3
+		// One reading counts for little more than one core, or each piece of background work would change the profile.
+		m.cores += (min(float64(used-m.used)/float64(now.Sub(m.at)), 1.1) - m.cores) / 3
 	}
 	m.used, m.at = used, now
 	return m.cores
