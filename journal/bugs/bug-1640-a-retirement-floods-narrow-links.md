@@ -35,5 +35,8 @@ With BBR, one run of two gained nothing, and at 5 Mbit/s the cluster still broke
 - The same rules for parcels of any size: two runs of two broke down as before.
 - One piece of a snapshot at a time, while there is a queue: one run of two broke down. It would also make repairs crawl over a way that has become longer.
 
+**Why no pacing can pass the test.** One of its objects takes 1.0 s on its links, and two voters are behind one link. The successor is among the shelves whose writes may wait for 1 s, and none of its later entries commits before that one.
+So an object would have to cross in pieces, in several entries. That is a change to parcels and to the log, and is not built.
+
 **Tests.** `TestRetiringLargeObjectsHoldsUpNoWriteOnVeryNarrowLinks` is expected to fail. It shows the waits, and not the lasting breakdown.
 `TestASilentTakerIsNotFloodedWithCopiesOfALargeParcel` and `TestBulkWaitsForAParcelThatIsSentAgain` show what is mended.

@@ -9,15 +9,12 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
-	"github.com/halden-market/fletch/internal/knownbug"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
+// Bug 1914.
 func TestARestoreOverNarrowLinksChangesNoLeader(t *testing.T) {
-	if knownbug.Fails(t, 1914, `leaders changed [1-9]\d* times`) {
-		return
-	}
 	s, b := story.Sized(t, 3, 2), &sim.Backup{}
 	for n := range 100 {
 		b.Objects = append(b.Objects, wire.Restored{Key: object.Key(fmt.Sprint(n)), Value: fmt.Appendf(nil, "%q", strings.Repeat("x", 60_000))})

@@ -21,7 +21,7 @@ func Load(e *env.Env, leader *custody.Leader, m *wire.RestoreRequest) {
 	if restore.Stage != atlas.Loading {
 		return
 	}
-	response := &wire.RestoreResponse{RequestID: m.ReplyTo.RequestID}
+	response := &wire.RestoreResponse{RequestID: m.ReplyTo.RequestID, Repeat: e.View.Format.InUse >= wire.RepeatsSince}
 	for _, o := range m.Objects {
 		held := draft.Objects.Get(o.Key)
 		switch place, unused := draft.Hint(o.Key); {
@@ -34,6 +34,7 @@ func Load(e *env.Env, leader *custody.Leader, m *wire.RestoreRequest) {
 			response.Problem = "the proxies are short of memory: add some, and run the restore again"
 		default:
 			create(leader, &o)
+			response.Repeat = false
 			response.Done = append(response.Done, o.Key)
 		}
 	}

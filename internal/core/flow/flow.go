@@ -53,6 +53,9 @@ func Over(roundTrip time.Duration) Window { return Window{base: roundTrip} }
 // Noisy returns a window for small pieces that are confirmed only after the syncs and rounds of several proxies.
 func Noisy() Window { return Window{noisy: true} }
 
+// NoisyWithin is Noisy for a way whose round trip without a queue is known to be no longer than some time.
+func NoisyWithin(roundTrip time.Duration) Window { return Window{base: roundTrip, noisy: true} }
+
 // Size is how many bytes may be under way.
 func (w *Window) Size() int { return Least + w.extra }
 
@@ -82,6 +85,9 @@ func (w *Window) Confirmed(bytes int, took time.Duration) {
 	// A window that was never filled has not been tried.
 	w.extra = max(0, min(w.Size()+growth, 2*w.peak, Most)-Least)
 }
+
+// Release counts bytes that have not taken the usual way, and so tell nothing of it.
+func (w *Window) Release(bytes int) { w.flying -= bytes }
 
 func (w *Window) noteStuck(bytes int, took time.Duration) {
 	w.stuck += took * time.Duration(min(bytes, Least)) / Least

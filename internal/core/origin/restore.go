@@ -29,6 +29,9 @@ type restorer struct {
 	// oversized is set while a piece is under way that is too large for its window. Turns has, once each, the lines that wait to send one.
 	oversized bool
 	turns     []*restoreLine
+	// created has the keys of the latest such pieces that are done. A batch of those may take longer than its client
+	// waits, and would never end if each try sent them all again.
+	created map[object.Key]bool
 }
 
 type restoreLine struct {
@@ -45,13 +48,20 @@ type share struct {
 const (
 	// piecesInWindow spreads a window over its round trip.
 	piecesInWindow = 4
+	// mostCreated is more large objects than the batches that a proxy takes at once can have.
+	mostCreated = 4096
 	// slowestLoad is the bytes a second at which a piece reaches a holder and then its four followers, over links of 2.5 Mbit/s.
 	slowestLoad = 64 << 10
 )
 
 // Restore has the shelves of some objects' buckets create them. Doing it again is harmless, whatever the outcome.
 func (o *restorer) Restore(objects []wire.Restored, timeout time.Duration, done func(object.Outcome)) {
+	objects = slices.DeleteFunc(slices.Clone(objects), func(restored wire.Restored) bool { return o.created[restored.Key] })
 	missing := len(objects)
+	if missing == 0 {
+		done(object.Outcome{})
+		return
+	}
 	batch := o.requests.start(nil, timeout, func(r *request) { r.resendAt = r.deadline }, func(reply wire.Message) (over bool) {
 		switch piece, answered := reply.(*wire.RestoreResponse); {
 		case !answered:
@@ -68,11 +78,23 @@ func (o *restorer) Restore(objects []wire.Restored, timeout time.Duration, done 
 	})
 	shares := o.byShelf(objects, nil)
 	for _, id := range slices.Sorted(maps.Keys(shares)) {
-		line := cmp.Or(o.lines[id], &restoreLine{window: flow.Noisy()})
+		line := cmp.Or(o.lines[id], &restoreLine{window: flow.NoisyWithin(o.longestWay(id))})
 		o.lines[id] = line
 		line.waiting = append(slices.DeleteFunc(line.waiting, o.over), &share{batch, shares[id]})
 		o.moveOn(line)
 	}
+}
+
+// longestWay is more than a piece takes where it meets no queue. A narrow link's first piece takes longer, and must not be taken for the usual.
+func (o *restorer) longestWay(id object.ShelfID) time.Duration {
+	view := o.env.View
+	var farthest time.Duration
+	if s := view.Shelf(id); s != nil {
+		for _, voter := range s.Voters {
+			farthest = max(farthest, view.RoundTrip(s.Region, o.env.RegionOf(voter)), view.RoundTrip(o.env.Region, o.env.RegionOf(voter)))
+		}
+	}
+	return 3*farthest + flow.Target // to the holder, for the commit, and for the flush
 }
 
 func (o *restorer) over(s *share) bool {
@@ -110,18 +132,34 @@ func (o *restorer) moveOn(line *restoreLine) {
 		piece, sentAt := slices.Clone(next.objects[:n]), o.env.Now
 		next.objects = next.objects[n:]
 		line.window.Sent(bytes)
-		o.sendPiece(piece, bytes, next.batch.deadline-sentAt, func(end *wire.RestoreResponse) {
-			if end == nil { // its deadline may have been near, and says nothing of the shortest round trip
+		// A piece outlasts its batch, since it takes up the links whether or not anybody waits for it.
+		o.sendPiece(piece, bytes, max(next.batch.deadline-sentAt, flow.Patience), func(end *wire.RestoreResponse) {
+			switch {
+			case end == nil:
 				line.window.Confirmed(bytes, flow.Patience)
-			} else {
+			case end.Repeat:
+				line.window.Release(bytes)
+			default:
 				line.window.Confirmed(bytes, o.env.Now-sentAt)
+			}
+			if end != nil {
 				o.requests.Hear(next.batch.id, end)
 			}
 			if oversized {
+				o.noteCreated(end)
 				o.passTurn()
 			}
 			o.moveOn(line)
 		})
+	}
+}
+
+func (o *restorer) noteCreated(end *wire.RestoreResponse) {
+	if o.created == nil || len(o.created) > mostCreated {
+		o.created = map[object.Key]bool{}
+	}
+	for i := 0; end != nil && i < len(end.Done); i++ {
+		o.created[end.Done[i]] = true
 	}
 }
 
@@ -140,6 +178,7 @@ func (o *restorer) sendPiece(missing []wire.Restored, bytes int, timeout time.Du
 	for i := range missing {
 		keys = append(keys, missing[i].Key)
 	}
+	repeat := true
 	leads := map[object.Key]object.ShelfID{} // each is followed once, and the next try asks the bucket again
 	o.requests.start(nil, timeout, func(r *request) {
 		r.resendAt += time.Duration(bytes) * time.Second / slowestLoad
@@ -157,6 +196,7 @@ func (o *restorer) sendPiece(missing []wire.Restored, bytes int, timeout time.Du
 			done(response)
 			return true
 		}
+		repeat = repeat && response.Repeat
 		created := slices.Sorted(slices.Values(response.Done))
 		missing = slices.DeleteFunc(missing, func(restored wire.Restored) bool {
 			_, found := slices.BinarySearch(created, restored.Key)
@@ -166,7 +206,7 @@ func (o *restorer) sendPiece(missing []wire.Restored, bytes int, timeout time.Du
 			leads[a.Key] = a.Place.Shelf
 		}
 		if len(missing) == 0 {
-			done(&wire.RestoreResponse{Done: keys})
+			done(&wire.RestoreResponse{Done: keys, Repeat: repeat})
 		}
 		return len(missing) == 0
 	})

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/halden-market/fletch/internal/core/object"
+import (
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+)
 
 //go:generate go run -C ../../../tools ./encoders $PWD/restore.go restore_gen.go
 //msgp:tuple Restored RestoreRequest RestoreResponse
@@ -31,4 +34,9 @@ type RestoreResponse struct {
 	Elsewhere []object.Arrow
 	// Problem says why the restore cannot go on, if it cannot.
 	Problem string
+	// Repeat is set if the shelf had nothing to create, so that the time of the answer says nothing of its links.
+	Repeat bool `since:"4"`
 }
+
+// RepeatsSince is the cluster version from which RestoreResponse.Repeat is set.
+const RepeatsSince format.Version = 4

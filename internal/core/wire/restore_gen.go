@@ -87,108 +87,6 @@ func (z *RestoreRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RestoreResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.RequestID)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Done)))
-	for za0001 := range z.Done {
-		o, err = z.Done[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Done", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
-	for za0002 := range z.Elsewhere {
-		o, err = z.Elsewhere[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Elsewhere", za0002)
-			return
-		}
-	}
-	o = msgp.AppendString(o, z.Problem)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RestoreResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestID")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Done")
-		return
-	}
-	if cap(z.Done) >= int(zb0002) {
-		z.Done = (z.Done)[:zb0002]
-	} else {
-		z.Done = make([]object.Key, zb0002)
-	}
-	for za0001 := range z.Done {
-		bts, err = z.Done[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Done", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Elsewhere")
-		return
-	}
-	if cap(z.Elsewhere) >= int(zb0003) {
-		z.Elsewhere = (z.Elsewhere)[:zb0003]
-	} else {
-		z.Elsewhere = make([]object.Arrow, zb0003)
-	}
-	for za0002 := range z.Elsewhere {
-		bts, err = z.Elsewhere[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Elsewhere", za0002)
-			return
-		}
-	}
-	z.Problem, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Problem")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RestoreResponse) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Done {
-		s += z.Done[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Elsewhere {
-		s += z.Elsewhere[za0002].Msgsize()
-	}
-	s += msgp.StringPrefixSize + len(z.Problem)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Restored) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -281,3 +179,240 @@ func (z *Restored) Msgsize() (s int) {
 	}
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *firstRestoreResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.RequestID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Done)))
+	for za0001 := range z.Done {
+		o, err = z.Done[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Done", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
+	for za0002 := range z.Elsewhere {
+		o, err = z.Elsewhere[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0002)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.Problem)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *firstRestoreResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestID")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Done")
+		return
+	}
+	if cap(z.Done) >= int(zb0002) {
+		z.Done = (z.Done)[:zb0002]
+	} else {
+		z.Done = make([]object.Key, zb0002)
+	}
+	for za0001 := range z.Done {
+		bts, err = z.Done[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Done", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Elsewhere")
+		return
+	}
+	if cap(z.Elsewhere) >= int(zb0003) {
+		z.Elsewhere = (z.Elsewhere)[:zb0003]
+	} else {
+		z.Elsewhere = make([]object.Arrow, zb0003)
+	}
+	for za0002 := range z.Elsewhere {
+		bts, err = z.Elsewhere[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0002)
+			return
+		}
+	}
+	z.Problem, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Problem")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *firstRestoreResponse) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Done {
+		s += z.Done[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Elsewhere {
+		s += z.Elsewhere[za0002].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.Problem)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *since4RestoreResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.RequestID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Done)))
+	for za0001 := range z.Done {
+		o, err = z.Done[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Done", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
+	for za0002 := range z.Elsewhere {
+		o, err = z.Elsewhere[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0002)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.Problem)
+	o = msgp.AppendBool(o, z.Repeat)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *since4RestoreResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestID")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Done")
+		return
+	}
+	if cap(z.Done) >= int(zb0002) {
+		z.Done = (z.Done)[:zb0002]
+	} else {
+		z.Done = make([]object.Key, zb0002)
+	}
+	for za0001 := range z.Done {
+		bts, err = z.Done[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Done", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Elsewhere")
+		return
+	}
+	if cap(z.Elsewhere) >= int(zb0003) {
+		z.Elsewhere = (z.Elsewhere)[:zb0003]
+	} else {
+		z.Elsewhere = make([]object.Arrow, zb0003)
+	}
+	for za0002 := range z.Elsewhere {
+		bts, err = z.Elsewhere[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0002)
+			return
+		}
+	}
+	z.Problem, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Problem")
+		return
+	}
+	z.Repeat, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Repeat")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *since4RestoreResponse) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Done {
+		s += z.Done[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Elsewhere {
+		s += z.Elsewhere[za0002].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.Problem) + msgp.BoolSize
+	return
+}
+
+// The shapes of RestoreResponse.
+type (
+	firstRestoreResponse  RestoreResponse
+	since4RestoreResponse RestoreResponse
+)
+
+// MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
+func (z *RestoreResponse) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Repeat == (RestoreResponse{}).Repeat {
+		return (*firstRestoreResponse)(z).MarshalMsg(b)
+	}
+	return (*since4RestoreResponse)(z).MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler, for any shape.
+func (z *RestoreResponse) UnmarshalMsg(b []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(b)
+	if err == nil && fields == 4 {
+		z.Repeat = (RestoreResponse{}).Repeat
+		return (*firstRestoreResponse)(z).UnmarshalMsg(b)
+	}
+	return (*since4RestoreResponse)(z).UnmarshalMsg(b)
+}
+
+// Msgsize returns an upper bound on the encoded size.
+func (z *RestoreResponse) Msgsize() int { return (*since4RestoreResponse)(z).Msgsize() }
