@@ -111,6 +111,7 @@ These were written after the fact.
 | [beats](beats.md) | replacing a busy holder at the speed of the network |
 | [one-confirmation](one-confirmation.md) | confirming a whole cluster's disks |
 | [deaths-close-together](deaths-close-together.md) | replacing a voter sooner |
+| [testimony](testimony.md) | failing over beside a stranded partner |
 | [room](room.md) | one cost and one limit for where replicas go |
 | [missed-voters](missed-voters.md) | replacing a dead voter in two seconds |
 | [closed-ports](closed-ports.md) | crash waves with all objects, and where a real failover's time went |

@@ -34,6 +34,10 @@
 #define RETIRE 0
 #endif
 
+#ifndef DOORS
+#define DOORS 0     /* a partner's last leader may testify in place of a fence */
+#endif
+
 #ifndef CUT
 #define CUT 0
 #endif
@@ -45,7 +49,7 @@
 #define ORDINARY 0
 #define EXPRESS  1
 
-mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Fence, GiveCommitted, Seal, HandOver, AdoptGive, Mark };
+mtype = { Give, Take, Forget, Retrieve, Write, Read, Partner, Door, Fence, GiveCommitted, Seal, HandOver, AdoptGive, Mark };
 
 /* A version is one byte, with the object's count of moves above its count of writes. */
 #define WRITES(version) ((version) % 16)
@@ -66,6 +70,7 @@ typedef View {
 	byte given[2];
 	byte outbox[2 * NUMBERS], boxed[2 * NUMBERS]; /* keys and versions, by lane and number */
 	bool partner = true;
+	byte door; /* the partner's term in which it may take what is not committed */
 	byte passed[KEYS]; /* a bit for each count of moves with which it is still to come, but has gone on */
 
 	/* As a taker. */
@@ -85,13 +90,15 @@ typedef Shelf {
 	byte term;
 	byte asked;   /* the latest term that it has asked its partner to fence */
 	bool fencing; /* it serves nothing yet */
+	/* With DOORS, what it had taken by express when its last term ended. */
+	byte saidTaken, saidKeys[NUMBERS], saidMoves[NUMBERS];
 	/* Known only to the model: the keys of all express parcels taken from it. */
 	byte lost[NUMBERS];
 }
 
 typedef Parcel {
 	bool flying, committed, marked;
-	byte giver, lane, number, term, key, version;
+	byte giver, lane, number, term, key, version, door;
 }
 
 View state[4];
@@ -136,7 +143,7 @@ hidden byte i, j, k, homes;
 #define CLEAN(k) (!ANY_PENDING(self, TOUCHES, k))
 #endif
 
-#define IS_PARTNER_CHANGE(c, k) (c.kind == Partner)
+#define IS_PARTNER_CHANGE(c, k) (c.kind == Partner || c.kind == Door)
 #if defined(BREAK_PARTNER_ADDED) /* a proposed partner will do */
 #define PARTNERS newest(self).partner
 #elif defined(BREAK_PARTNER_REMOVED) /* a partner will do until its removal commits */
@@ -254,6 +261,7 @@ inline apply(s, c) {
 	:: c.kind == Write -> s.version[c.key] = c.version + 1
 	:: c.kind == Read || c.kind == Mark
 	:: c.kind == Partner -> s.partner = !s.partner
+	:: c.kind == Door -> s.door = c.number
 	:: c.kind == Fence ->
 		s.fence = c.number;
 #ifdef BREAK_ANSWER_TERM
@@ -308,7 +316,7 @@ inline capture(s) {
 
 inline land(p) {
 	p.flying = false; p.committed = false; p.marked = false;
-	p.giver = 0; p.lane = 0; p.number = 0; p.term = 0; p.key = 0; p.version = 0
+	p.giver = 0; p.lane = 0; p.number = 0; p.term = 0; p.key = 0; p.version = 0; p.door = 0
 }
 
 #define first me.log[0]
@@ -376,6 +384,7 @@ inline give(key_, lane_) {
 		parcel[gives].number = newest(self).given[lane_] + 1;
 		parcel[gives].term = me.term;
 		parcel[gives].key = key_;
+		parcel[gives].door = committed(self).door;
 #ifndef BREAK_CUT_PARCEL /* a parcel carries no marker */
 		parcel[gives].marked = newest(self).marked;
 #endif
@@ -403,6 +412,12 @@ inline give(key_, lane_) {
 #define FENCED_OUT(p) (p.lane == EXPRESS && p.term < newest(self).fence)
 #endif
 
+#ifdef BREAK_DOOR /* any term takes a parcel whose give has not committed */
+#define WRONG_DOOR(p) false
+#else
+#define WRONG_DOOR(p) (DOORS && !p.committed && p.door != me.term)
+#endif
+
 #ifdef BREAK_SEAL /* a sealed shelf goes on taking */
 #define DECLINES false
 #else
@@ -418,7 +433,7 @@ inline give(key_, lane_) {
 inline take(n) {
 	d_step {
 		n < GIVES && MAY_TAKE && parcel[n % GIVES].flying && parcel[n % GIVES].giver == peer &&
-			IS_NEXT(parcel[n % GIVES]) && !FENCED_OUT(parcel[n % GIVES]) && !DECLINES;
+			IS_NEXT(parcel[n % GIVES]) && !FENCED_OUT(parcel[n % GIVES]) && !WRONG_DOOR(parcel[n % GIVES]) && !DECLINES;
 		markIf(parcel[n % GIVES].marked);
 		propose(Take, parcel[n % GIVES].key, parcel[n % GIVES].lane, parcel[n % GIVES].number, parcel[n % GIVES].version)
 	}
@@ -484,6 +499,11 @@ inline failOver() {
 	d_step {
 		failovers < FAILOVERS && !GONE(self);
 		failovers++;
+		me.saidTaken = DOORS * newest(self).taken[EXPRESS];
+		for (i : 1 .. GIVES) {
+			me.saidKeys[i] = DOORS * newest(self).unconfirmed[i];
+			me.saidMoves[i] = DOORS * newest(self).unconfirmedMoves[i]
+		}
 		dropProposals();
 		me.term++;
 		if
@@ -529,6 +549,18 @@ inline fenceOut() {
 /* A retired partner has no keys to tell. */
 #define UNRECORDED (REPORTED > newest(self).given[EXPRESS] && ANSWER.unconfirmed[NEXT_EXPRESS])
 
+#ifdef BREAK_TESTIMONY_TERM /* the leader of any term may testify */
+#define TESTIFIED (DOORS && shelf[peer].term > 0)
+#else
+#define TESTIFIED (DOORS && shelf[peer].term == committed(self).door + 1)
+#endif
+#ifdef BREAK_GIVE_AGAIN /* a testimony's parcels are not given again */
+#define IN_DOUBT false
+#else
+#define IN_DOUBT (shelf[peer].saidTaken > newest(self).given[EXPRESS])
+#endif
+#define DOUBTED (shelf[peer].saidKeys[NEXT_EXPRESS] - 1)
+
 inline recover() {
 	if
 	:: d_step {
@@ -540,6 +572,24 @@ inline recover() {
 	}
 	:: d_step {
 		me.fencing && ANSWERED && !UNRECORDED;
+		resume()
+	}
+	:: d_step {
+		me.fencing && MAY_PROPOSE && TESTIFIED && IN_DOUBT && shelf[peer].saidKeys[NEXT_EXPRESS] &&
+			newest(self).has[DOUBTED] && MOVES(newest(self).version[DOUBTED]) == shelf[peer].saidMoves[NEXT_EXPRESS] - 1;
+		for (i : 0 .. GIVES - 1) { /* The same parcel is now this term's. */
+			if
+			:: parcel[i].flying && parcel[i].giver == self && parcel[i].lane == EXPRESS && parcel[i].number == NEXT_EXPRESS && parcel[i].key == DOUBTED ->
+				parcel[i].term = me.term;
+				parcel[i].version = MOVED(newest(self).version[DOUBTED]);
+				parcel[i].marked = newest(self).marked
+			:: else
+			fi
+		}
+		propose(Give, DOUBTED, EXPRESS, 0, 0)
+	}
+	:: d_step {
+		me.fencing && TESTIFIED && !IN_DOUBT;
 		resume()
 	}
 	fi
@@ -625,6 +675,10 @@ proctype Run() {
 		SERVING && partings < PARTINGS;
 		partings++;
 		propose(Partner, 0, 0, 0, 0)
+	}
+	:: d_step {
+		DOORS && SERVING && newest(self).door < shelf[peer].term && !ANY_PENDING(self, IS_PARTNER_CHANGE, 0);
+		propose(Door, 0, 0, shelf[peer].term, 0)
 	}
 	:: d_step {
 		SERVING && RETIRE && self == 1 && !newest(self).sealed && MAY_SEAL;

@@ -1,6 +1,6 @@
 # Bug 1307: a stranded shelf stops a neighbour that has its quorum
 
-State: open
+State: fixed
 
 Found by: the audit's `three-deaths`
 
@@ -18,4 +18,8 @@ That is no bound, since another design need not send parcels that only the dead 
 **What was tried.** With no express parcels, so that each give commits first, this bug's test passes. But two of the lab's timed tests then fail.
 In `TestAFullProxySellsFirstAndRefusesBrowsing` checkouts took 894 ms, where 605 are allowed, and all three cases of `TestASaleWithAllotmentsIsLocalUntilItSellsOut` failed. So that is not taken. Telling a neighbour first was not tried.
 
-**Test.** `TestAShelfFailsOverThoughItsPartnerIsStranded` is expected to fail.
+**Fix.** The partner's last holder [testifies](../testimony.md) to what it has taken, which takes no quorum. That needs cluster version 4.
+
+**Tests.** `TestAShelfFailsOverThoughItsPartnerIsStranded`, and those in `testimony_test.go`.
+
+**What is left.** If that holder has died too, the two runs above still look the same: [bug 2504](bug-2504-two-dead-holders.md).

@@ -32,10 +32,19 @@ func TestThreeRestartedVotersGoOnThoughAnUnrelatedProxyDies(t *testing.T) {
 	})
 }
 
+// Bug 1307.
 func TestAShelfFailsOverThoughItsPartnerIsStranded(t *testing.T) {
-	if knownbug.Fails(t, 1307, "four of its voters run") {
+	failOverBesideAStrandedPartner(t, func(*story.Stage) {})
+}
+
+func TestAShelfFailsOverThoughItsPartnerIsStrandedAndHasLostItsHolder(t *testing.T) {
+	if knownbug.Fails(t, 2504, "four of its voters run") {
 		return
 	}
+	failOverBesideAStrandedPartner(t, func(s *story.Stage) { restartAfter(s, 0, s.Machine("osaka-3")) })
+}
+
+func failOverBesideAStrandedPartner(t *testing.T, meanwhile func(*story.Stage)) {
 	story.Run(t, func(s *story.Stage) {
 		key := s.Create("osaka-2")
 		for range 2 { // the first move makes the shelves partners
@@ -44,6 +53,7 @@ func TestAShelfFailsOverThoughItsPartnerIsStranded(t *testing.T) {
 			s.Succeeded(s.Do("osaka-2", op))
 		}
 		silence(s, "osaka-3")
+		meanwhile(s)
 		s.Machine("osaka-2").Kill()
 		s.Advance(30 * time.Second)
 		if a := s.Get("seoul-3", key); a.Outcome.Status != object.Succeeded {

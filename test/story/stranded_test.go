@@ -118,6 +118,7 @@ func TestAShelfThatWaitsForAStrandedPartnerFailsFastToo(t *testing.T) {
 		}
 		silence(s, "osaka-3")
 		s.Machine("osaka-2").Kill()
+		restartAfter(s, 0, s.Machine("osaka-3")) // so that it cannot testify
 		s.Until(time.Minute, func() bool { return s.Atlas().Shelf(s.Shelf("osaka-3")).Stranded })
 		s.Advance(time.Second)
 		read := s.Read("seoul-3", key)

@@ -30,7 +30,7 @@ import (
 // commits, so if the take is lost too, the new leader just leaves the object out.
 //
 // The price is that a shelf cannot finish a failover while a partner has no
-// leader. So partners are only neighbours that answer, and only while parcels flow.
+// leader, unless its last one testifies (testimony.go). So partners are only neighbours that answer, and only while parcels flow.
 
 const (
 	fenceEvery         = 100 * time.Millisecond
@@ -44,12 +44,33 @@ func (g *giver) partnered(to object.ShelfID) bool {
 	if g.pipeline.Draft.Sealed || !g.env.View.SameRegion(g.pipeline.ID(), to) || !g.CanGive(to) {
 		return false
 	}
-	drafted, committed := g.pipeline.Draft.HasPartner(to), g.pipeline.Committed.HasPartner(to)
-	if !drafted && !committed {
-		g.pipeline.Do(shelf.Change{Partner: &shelf.Partner{Shelf: to}})
-		g.lane(shelf.Lane{Peer: to, Express: true}).usedAt = g.env.Now
+	draft, committed, lane := g.pipeline.Draft, g.pipeline.Committed, shelf.Lane{Peer: to, Express: true}
+	door := doorOf(draft, lane)
+	if door != doorOf(committed, lane) || draft.HasPartner(to) != committed.HasPartner(to) {
+		return false
 	}
-	return drafted && committed
+	var leader shelf.Door
+	if term, proxy := g.router.Leader(to); term != 0 && g.env.View.Format.InUse >= wire.DoorsSince {
+		leader = shelf.Door{Term: term, Leader: proxy}
+	}
+	if draft.HasPartner(to) && leader.Term <= door.Term {
+		return true
+	}
+	change := &shelf.Partner{Shelf: to}
+	if leader.Term != 0 {
+		change.Door = new(leader)
+	}
+	g.pipeline.Do(shelf.Change{Partner: change})
+	g.lane(lane).usedAt = g.env.Now
+	return false
+}
+
+// doorOf is zero for a lane that has none.
+func doorOf(s *shelf.State, lane shelf.Lane) shelf.Door {
+	if door := s.Lane(lane).Door; door != nil {
+		return *door
+	}
+	return shelf.Door{}
 }
 
 // CanExpress reports whether an object would go to a shelf by express. If they are not partners yet, it arranges that.
@@ -74,12 +95,7 @@ func (t *taker) onFence(m *wire.Fence) {
 	if m.Term < lane.Fence {
 		return
 	}
-	answer := &wire.Fenced{Giver: m.Giver, Taker: t.pipeline.ID(), Term: m.Term, Cut: t.pipeline.Draft.Cut}
-	for _, took := range lane.Unconfirmed {
-		if took.Number > m.Given {
-			answer.Took = append(answer.Took, took)
-		}
-	}
+	answer := &wire.Fenced{Giver: m.Giver, Taker: t.pipeline.ID(), Term: m.Term, Took: tookAfter(lane, m.Given), Cut: t.pipeline.Draft.Cut}
 	t.pipeline.Do(shelf.Change{Fence: &shelf.Fence{Giver: m.Giver, Term: m.Term}})
 	t.pipeline.OnCommit(Urgent, func() { t.router.SendToShelf(answer) })
 }
@@ -88,12 +104,12 @@ func (t *taker) onFence(m *wire.Fence) {
 // and the leader is not open until it is empty.
 type fencing struct {
 	wiring
-	waiting []object.ShelfID // the partners that have not answered yet
-	askedAt time.Duration
+	waiting        []object.ShelfID // the partners that have not answered yet
+	since, askedAt time.Duration
 }
 
 func newFencing(w wiring) fencing {
-	return fencing{wiring: w, waiting: slices.Clone(w.pipeline.Committed.Partners)}
+	return fencing{wiring: w, since: w.env.Now, waiting: slices.Clone(w.pipeline.Committed.Partners)}
 }
 
 func (f *fencing) done() bool { return len(f.waiting) == 0 }
@@ -123,9 +139,14 @@ func (f *fencing) tick() {
 
 // ask sends the fence to a shelf, if it is a partner that has not answered.
 func (f *fencing) ask(partner object.ShelfID) {
-	if slices.Contains(f.waiting, partner) {
-		given := f.pipeline.Committed.Lane(shelf.Lane{Peer: partner, Express: true}).Given
-		f.router.SendToShelf(&wire.Fence{Giver: f.pipeline.ID(), Taker: partner, Term: f.pipeline.Term, Given: given})
+	if !slices.Contains(f.waiting, partner) {
+		return
+	}
+	lane := f.pipeline.Committed.Lane(shelf.Lane{Peer: partner, Express: true})
+	fence := wire.Fence{Giver: f.pipeline.ID(), Taker: partner, Term: f.pipeline.Term, Given: lane.Given}
+	f.router.SendToShelf(new(fence))
+	if lane.Door != nil && f.env.Now-f.since > testimonyAfter {
+		f.env.Send(lane.Door.Leader, &wire.TestimonyRequest{Fence: fence, Door: lane.Door.Term})
 	}
 }
 

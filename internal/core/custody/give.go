@@ -289,6 +289,7 @@ func (g *giver) stamp(offer *wire.Parcel, leavesAt time.Duration) *wire.Parcel {
 func (g *giver) complete(id shelf.Lane, offer *wire.Parcel) *wire.Parcel {
 	draft, committed := g.pipeline.Draft, g.pipeline.Committed
 	offer.Term, offer.Cut, offer.Committed = g.pipeline.Term, draft.Cut, committed.Lane(id).Given
+	offer.Door = doorOf(committed, id).Term
 	// The offer's mark stands for all that the committed log rests on, but only while that log is there to be asked.
 	switch {
 	case draft.Sealed:

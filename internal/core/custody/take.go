@@ -27,7 +27,7 @@ const (
 // Invariants:
 //   - A lane's parcels are taken in the order of their numbers, each once.
 //   - A giver is told only of takes that have committed.
-//   - No express parcel is taken from a term behind its lane's fence.
+//   - No express parcel is taken from a term behind its lane's fence, or through another term's door before its give has committed.
 type taker struct {
 	wiring
 	lanes map[shelf.Lane]*inbound
@@ -86,10 +86,11 @@ func (t *taker) consider(id shelf.Lane, m *wire.Parcel) {
 		}
 		t.giveCommitted(parcel.Giver, m.Committed)
 	}
+	wrongDoor := m.Door != 0 && m.Door != t.pipeline.Term && parcel.Number > m.Committed
 	if parcel.Number > state.Taken {
-		t.lane(id).gap = parcel.Number > state.Taken+1
+		t.lane(id).gap = parcel.Number > state.Taken+1 || wrongDoor
 	}
-	if !t.pipeline.Draft.Sealed && parcel.Number == state.Taken+1 {
+	if !t.pipeline.Draft.Sealed && parcel.Number == state.Taken+1 && !wrongDoor {
 		t.take(m)
 	}
 	t.confirm(id, false)

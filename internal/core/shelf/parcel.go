@@ -139,6 +139,9 @@ func (s *State) retrieve(taken *Through) {
 }
 
 func (s *State) partner(p *Partner) {
+	if lane := (Lane{p.Shelf, true}); p.Door != s.Lane(lane).Door {
+		s.lane(lane).Door = p.Door
+	}
 	switch i, found := slices.BinarySearch(s.Partners, p.Shelf); {
 	case found && p.Remove:
 		s.Partners = slices.Delete(s.Partners, i, i+1)

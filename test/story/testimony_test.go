@@ -1,0 +1,118 @@
+package story_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/story"
+)
+
+// partners has the shelf of osaka-2 as a giver, with two objects, and that of osaka-3 as its partner.
+type partners struct {
+	*story.Stage
+	cart, bystander object.Key
+	anchors         []object.Key // at the partner, so that an operation on the cart and those runs there
+}
+
+func makePartners(s *story.Stage) partners {
+	p := partners{Stage: s, bystander: s.Create("osaka-2")}
+	for first := true; ; first = false {
+		p.cart, p.anchors = s.Create("osaka-2"), []object.Key{s.Create("osaka-3"), s.Create("osaka-3")}
+		if !first {
+			return p
+		}
+		s.Succeeded(s.Do("osaka-2", p.checkout()))
+	}
+}
+
+func (p partners) checkout() *object.Operation {
+	op := p.WriteOp(p.cart, "1")
+	op.Keys = append(op.Keys, p.anchors...)
+	return op
+}
+
+// mute loses the messages of a proxy's own shelf.
+func (p partners) mute(name string) (end func()) {
+	id := replica.GroupID(p.Shelf(name))
+	return story.Intercept(p.Stage, func(l story.Sent[*replica.Message]) bool { return l.Message.Group == id }).End
+}
+
+func (p partners) mustRefuse(key object.Key) {
+	p.T.Helper()
+	if a := p.Get("seoul-3", key); a.Outcome.Status == object.Succeeded {
+		p.T.Fatalf("%s is served: %s", key, story.Describe(a.Outcome))
+	}
+}
+
+func TestAnObjectThatAStrandedPartnerHasWrittenIsNotServedByItsGiver(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		p := makePartners(s)
+		endGiver := p.mute("osaka-2")
+		s.Succeeded(s.Do("osaka-2", p.checkout()))
+		endPartner := p.mute("osaka-3")
+		s.Machine("osaka-2").Kill()
+		endGiver()
+		s.Advance(10 * time.Second)
+		s.Expect("seoul-3", p.bystander, "0")
+		p.mustRefuse(p.cart)
+		endPartner()
+		s.Advance(5 * time.Second)
+		s.Expect("seoul-3", p.cart, "1")
+	})
+}
+
+func TestAnObjectWhoseTakeAStrandedPartnerHasLostArrivesLater(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		p := makePartners(s)
+		endGiver, endPartner := p.mute("osaka-2"), p.mute("osaka-3")
+		s.Submit("osaka-2", p.checkout())
+		s.Advance(50 * time.Millisecond)
+		s.Machine("osaka-2").Kill()
+		endGiver()
+		s.Advance(10 * time.Second)
+		s.Expect("seoul-3", p.bystander, "0")
+		s.Machine("osaka-3").Kill()
+		endPartner()
+		s.Advance(5 * time.Second)
+		s.Expect("seoul-3", p.cart, "0")
+	})
+}
+
+func TestALateParcelIsNotTakenAfterItsDoorHasTestified(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		p := makePartners(s)
+		late := story.Intercept(s, func(l story.Sent[*wire.Parcel]) bool { return l.Message.Parcel.Express })
+		endGiver, endPartner := p.mute("osaka-2"), p.mute("osaka-3")
+		s.Submit("osaka-2", p.checkout())
+		s.Await("the parcel", late.Any)
+		s.Machine("osaka-2").Kill()
+		endGiver()
+		s.Advance(10 * time.Second)
+		s.MustPut("seoul-3", p.cart, "2")
+		story.Intercept(s, func(story.Sent[*wire.Fence]) bool { return true })
+		endPartner()
+		s.Advance(10 * time.Second)
+		late.End()
+		late.Deliver(s)
+		s.Advance(time.Second)
+		s.Expect("osaka-3", p.cart, "2")
+	})
+}
+
+// The two runs of bug 2504 look the same once the partner's holder is dead too.
+func TestAShelfWaitsForAStrandedPartnerWhoseHolderHasDiedToo(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		p := makePartners(s)
+		endPartner := p.mute("osaka-3")
+		s.Machine("osaka-2").Kill()
+		restartAfter(s, time.Second, s.Machine("osaka-3"))
+		s.Advance(10 * time.Second)
+		p.mustRefuse(p.bystander)
+		endPartner()
+		s.Advance(5 * time.Second)
+		s.Expect("seoul-3", p.bystander, "0")
+	})
+}
