@@ -25,7 +25,7 @@ func TestARollingRestartLongAfterARegionWasLostNeedsNoOperator(t *testing.T) {
 	for _, c := range []struct {
 		lost    string
 		version format.Version
-	}{{"osaka", format.Newest}, {"tokyo", format.Newest}, {"seoul", format.Newest}, {"osaka", 2}} { // version 2 cannot do without a removed voter
+	}{{"osaka", format.Newest}, {"tokyo", format.Newest}, {"seoul", format.Newest}, {"osaka", format.Oldest}} {
 		lost := c.lost
 		t.Run(fmt.Sprint(lost, " at version ", c.version), func(t *testing.T) {
 			t.Parallel()
