@@ -125,6 +125,7 @@ def main():
     flags.add_argument("way", choices=["script", "each"])
     flags.add_argument("--orders", type=int, default=50_000)
     flags.add_argument("--program", default="bin/fletch")
+    flags.add_argument("--proxies", default="2", help="in each region")
     flags.add_argument("--port", default="8100")
     flags.add_argument("--list", action="store_true", help="time a listing too")
     flags.add_argument("--at", help=argparse.SUPPRESS)
@@ -134,7 +135,7 @@ def main():
         with open(f"{options.at}/cluster.json") as manifest:
             return script(json.load(manifest))
     with tempfile.TemporaryDirectory() as folder:
-        dev = subprocess.Popen([options.program, "dev", "--proxies", "2", "--dir", folder, "--port", options.port], stdout=subprocess.PIPE, text=True)
+        dev = subprocess.Popen([options.program, "dev", "--proxies", options.proxies, "--dir", folder, "--port", options.port], stdout=subprocess.PIPE, text=True)
         try:
             next(line for line in dev.stdout if "curl" in line)
             with open(f"{folder}/cluster.json") as manifest:

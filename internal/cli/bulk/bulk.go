@@ -5,6 +5,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -59,7 +60,7 @@ func (e *Engine) Run(ctx context.Context, feed func(context.Context, Start) erro
 	tasks, ctx := errgroup.WithContext(ctx)
 	underWay := newWindow(e.Parallel)
 	err := feed(ctx, func(task func(context.Context) error) error {
-		if err := pace.Wait(ctx); err != nil {
+		if err := cmp.Or(pace.Wait(ctx), underWay.even.Wait(ctx)); err != nil {
 			return err
 		}
 		leave := underWay.enter()

@@ -4,16 +4,22 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // leastWindow is where a window starts, and the least that it shrinks to.
 const leastWindow = 64
 
+// longestQueue is what a job may add to the time of others' requests.
+const longestQueue = 10 * time.Millisecond
+
 // window bounds the tasks under way, so that they use the cluster's spare time and stand in no queue.
 //
 // Low priority only decides who goes first at a holder. Thousands of waiting tasks would still fill a proxy's rounds, and get
-// shoppers' reads refused. So after each window's worth of tasks their median time is compared with the best such median.
-// The window doubles if that is about the same, and halves if it is a quarter longer.
+// shoppers' reads refused. So after each window's worth of tasks the time of the quickest tenth is compared with its best.
+// Those went to the nearest shelves, so only a queue makes them slower. The window grows while that queue is short, and shrinks
+// once it is longer than a shopper should wait. Tasks start evenly over a round trip, since a burst is a queue too.
 type window struct {
 	mu           sync.Mutex
 	room         sync.Cond
@@ -22,10 +28,12 @@ type window struct {
 	round, begun int             // the number of this round, and the tasks that have begun in it
 	times        []time.Duration // of the first of those, as many as the size
 	best         time.Duration
+	hasQueued    bool // so it is near its right size, and grows gently
+	even         *rate.Limiter
 }
 
 func newWindow(most int) *window {
-	w := &window{size: min(leastWindow, most), most: most}
+	w := &window{size: min(leastWindow, most), most: most, even: rate.NewLimiter(rate.Inf, 4)}
 	w.room.L = &w.mu
 	return w
 }
@@ -57,15 +65,22 @@ func (w *window) note(took time.Duration) {
 		return
 	}
 	slices.Sort(w.times)
-	median := w.times[w.size/2]
+	quick, median := w.times[w.size/10], w.times[w.size/2]
 	w.times, w.begun = w.times[:0], 0
 	w.round++
-	if median < w.best || w.size <= leastWindow { // the job may have gone on to the keys of a farther region
-		w.best = median
+	if quick < w.best || w.size <= leastWindow { // the job may have gone on to the keys of a farther region
+		w.best = quick
 	}
-	if median > w.best*5/4 {
-		w.size = max(w.size/2, leastWindow)
-	} else if median < w.best*9/8 {
-		w.size = min(w.size*2, w.most)
+	switch queue := quick - w.best; {
+	case queue > longestQueue:
+		w.size = max(w.size*3/4, min(leastWindow, w.most))
+		w.hasQueued = w.size > leastWindow
+	case queue < longestQueue/2 && w.hasQueued:
+		w.size = min(w.size*9/8, w.most)
+	case queue < longestQueue/2:
+		w.size = min(w.size*3/2, w.most)
+	}
+	if w.size >= leastWindow {
+		w.even.SetLimit(rate.Limit(float64(w.size) / median.Seconds()))
 	}
 }
