@@ -127,7 +127,7 @@ func TestSignInAndFollowArrows(t *testing.T) {
 
 	b.awaitText("#hot", "osaka 75%")
 	b.do(chromedp.Click(chromedp.CSS("#hot button")))
-	b.awaitText("#found", "Held by frankfurt-1 after 7 moves")
+	b.awaitText("#found", "Held by frankfurt-1.")
 	b.awaitText("#found .way", "osaka-2frankfurt-1")
 	b.awaitCount("#chart .arrow", 1)
 	b.awaitCount("#chart .branch", 2)

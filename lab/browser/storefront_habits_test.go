@@ -213,7 +213,7 @@ func signInWithOddNames(s *storefront) {
 	b.hold("F1")
 	b.await("document.documentElement.scrollWidth <= 360")
 	b.shown("long-name-phone")
-	for _, name := range []string{long + "б", strings.Repeat("界", 40), strings.Repeat("/", 40), strings.Repeat("a", 300), "<b>🎫</b>"} {
+	for _, name := range []string{long + "б", strings.Repeat("界", 40), strings.Repeat("/", 40), strings.Repeat("a", 300), "<b>🎫</b>", "👨\u200d👩\u200d👧"} {
 		b.becomes(s, name)
 		b.awaitText("#who", name)
 		b.sees("F1", "held")

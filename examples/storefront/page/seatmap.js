@@ -8,12 +8,14 @@ export class SeatMap {
   #root;
   #sections;
   #choose;
+  #tell;
 
-  /** `choose` gets a section's key and a seat, and returns a promise. */
-  constructor(root, keys, choose) {
+  /** `choose` gets a section's key and a seat, and returns a promise. `tell` shows a message. */
+  constructor(root, keys, choose, tell) {
     this.#root = root;
     this.#sections = new Map(keys.map((key) => [key, h("div", { role: "group" })]));
     this.#choose = choose;
+    this.#tell = tell;
     root.append(...this.#sections.values());
     root.addEventListener("keydown", (event) => this.#step(event));
     root.addEventListener("focusin", (event) => this.#setTabStop(event.target));
@@ -52,6 +54,8 @@ export class SeatMap {
 
   #press(key, button) {
     if (button.ariaDisabled !== "true") press(button, button, this.#choose(key, button.value));
+    else if (button.matches(".free")) this.#tell("You can choose seats once it is your turn.");
+    else this.#tell(`Seat ${button.value} is ${descriptions[button.classList[1]]}.`);
   }
 
   #step(event) {

@@ -6,13 +6,22 @@ import * as view from "./view.js";
 
 const show = "show/aurora";
 const loginTimeoutMs = 10_000;
+const retryMs = 2000;
 
 const query = new URLSearchParams(location.search);
 const name = query.get("name");
-const regions = await (await fetch("regions.json")).json();
+const paid = query.get("paid");
+if (paid) view.reassure();
+const regions = await patiently(loadRegions);
 const region = regions.find((r) => r.name === query.get("region"));
 if (name && region) shop().catch(view.fail);
 else view.askWho(regions);
+
+function loadRegions() {
+  return fetch("regions.json", { signal: AbortSignal.timeout(loginTimeoutMs) })
+    .then((response) => response.json())
+    .catch(() => Promise.reject({ outcome: "refused" }));
+}
 
 function askForToken() {
   const request = { method: "POST", body: new URLSearchParams({ name }), signal: AbortSignal.timeout(loginTimeoutMs) };
@@ -26,29 +35,34 @@ async function login() {
   return response.text();
 }
 
-// A shopper can press a button again, but what the page needs in order to open has to wait for its turn.
-// In a browser a write's 429 is "unknown", so the request must be one that may happen twice.
-async function inTurn(request) {
+// A shopper can press a button again, but what the page needs in order to open has to wait for its turn, and for the end of an outage.
+// The outcome of a write is then "unknown", so the request must be one that may happen twice.
+async function patiently(request) {
   for (;;) {
     try {
-      return await request();
+      const answer = await request();
+      view.stopWaiting();
+      return answer;
     } catch (error) {
-      if (error.status !== 429) throw error;
-      view.askToWait(error);
-      await new Promise((resolve) => setTimeout(resolve, error.retryAfterMs));
+      const outage = error.outcome && (!error.status || error.status === 408 || error.status >= 500);
+      if (error.status === 429) view.askToWait(error);
+      else if (outage) view.waitForShop();
+      else throw error;
+      await new Promise((resolve) => setTimeout(resolve, outage ? retryMs * (1 + Math.random()) : error.retryAfterMs));
     }
   }
 }
 
 async function shop() {
-  view.greet(name, region.name);
+  const back = String(new URLSearchParams({ name, region: region.name }));
+  view.greet(name, region.name, back);
   const tried = await askForToken();
   if (!tried.ok) {
     const refusal = tried.status === 400 ? await tried.text() : "The login does not answer. Please try again.";
     return view.askWho(regions, { refusal, name, region: region.name });
   }
   const fletch = new Client({ urls: region.urls, token: login });
-  const [{ sub }, { value: programme }] = await Promise.all([inTurn(() => fletch.caller()), inTurn(() => fletch.get(show))]);
+  const [{ sub }, { value: programme }] = await Promise.all([patiently(() => fletch.caller()), patiently(() => fletch.get(show))]);
   const account = `${show}/account/${sub}`;
   const door = `${show}/door`;
   const drawn = new Progress();
@@ -59,8 +73,7 @@ async function shop() {
     await drawn.reaches(versions[account]);
   }
 
-  const back = String(new URLSearchParams({ name, region: region.name }));
-  view.open(programme, query.get("paid"), {
+  view.open(programme, paid, {
     hold: (section, seat) => call("hold", [section], { seat }),
     release: (section, hold) => call("release", [section], { hold }),
     checkout: (holds) => call("checkout", [], { holds }),
@@ -74,7 +87,7 @@ async function shop() {
     if (event.type === "object") objects[event.key] = event.value;
     if (event.type === "stale") stale.add(event.key);
     if (event.type === "live") stale.delete(event.key);
-    if (event.type === "object" && event.key === account && event.version === 0) inTurn(() => call("join", [door])).catch(view.fail);
+    if (event.type === "object" && event.key === account && event.version === 0) patiently(() => call("join", [door])).catch(view.fail);
     view.draw({ account: objects[account], door: objects[door], sections: objects, stale: stale.size > 0 });
     if (event.type === "object" && event.key === account) drawn.advance(event.version);
   }

@@ -7,6 +7,7 @@ const statuses = { unpaid: "To pay", paid: "Paid", expired: "Expired", cancelled
 
 let actions, map, drawnAccount, paidOrder;
 let offline = ""; // what to say, once the page has given up
+let waiting = false; // for a request without which it cannot sell
 
 export function askWho(regions, { refusal = "", name = "", region = "" } = {}) {
   $("who").hidden = $("link").hidden = true;
@@ -17,16 +18,22 @@ export function askWho(regions, { refusal = "", name = "", region = "" } = {}) {
   $("welcome").querySelector("input").focus();
 }
 
-export function greet(name, region) {
+export function greet(name, region, query) {
+  $("brand").href = `?${query}`;
   $("who").replaceChildren(h("bdi", {}, name), h("span", {}, `· ${region}`));
   setLink("Connecting", "");
+}
+
+/** This comes before any request, since she has just parted with her money. */
+export function reassure() {
+  $("returned").hidden = false;
 }
 
 /** `paid` is the ID of the order from whose payment she has come back, if any. */
 export function open(programme, paid, given) {
   actions = given;
   paidOrder = paid;
-  map = new SeatMap($("sections"), programme.sections, choose);
+  map = new SeatMap($("sections"), programme.sections, choose, notify);
   $("title").textContent = document.title = programme.title;
   $("details").textContent = programme.details;
   $("checkout").onclick = inBasket(() => attempt(() => actions.checkout(Object.keys(drawnAccount.holds)), "Your order is ready for payment."));
@@ -35,8 +42,9 @@ export function open(programme, paid, given) {
 }
 
 export function draw({ account, door, sections, stale }) {
-  offline = ""; // whatever has failed, the watch goes on
-  setLink(stale ? "Reconnecting" : "Live", stale ? "unpaid" : "paid");
+  if (account) recover(); // whatever has failed, she can shop
+  else if (offline) return;
+  setLink(stale || waiting ? "Reconnecting" : "Live", stale || waiting ? "unpaid" : "paid");
   $("stale").hidden = !stale;
   $("hall").classList.toggle("stale", stale);
   $("waiting").hidden = account?.admitted;
@@ -46,6 +54,26 @@ export function draw({ account, door, sections, stale }) {
   if (drawnAccount) tellOfExpiry(drawnAccount.holds, account.holds);
   drawAccount(account);
   drawnAccount = account;
+}
+
+function recover() {
+  if (offline) $("notice").replaceChildren();
+  offline = "";
+  $("returned").hidden = true;
+  stopWaiting();
+}
+
+export function waitForShop() {
+  if (drawnAccount) return; // only the answer to her join was lost
+  waiting = true;
+  setLink("Reconnecting", "unpaid");
+  notify("The shop is out of reach. This page keeps trying.", "lasting");
+}
+
+export function stopWaiting() {
+  if (!waiting) return;
+  waiting = false;
+  $("notice").replaceChildren();
 }
 
 export function fail(error) {

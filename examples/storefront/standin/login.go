@@ -50,12 +50,16 @@ func (l Login) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 var plainName = regexp.MustCompile(`^[a-z0-9_.-]{1,40}$`)
 
+// emojiJoiner makes one picture of several, as of a family.
+var emojiJoiner = regexp.MustCompile(`([\p{So}\p{Sk}])\x{200d}`)
+
 // subjectOf gives one "sub" to all the names that differ only in case, spacing or the way in which a letter is encoded.
 //
 // A "sub" must fit into a key, where a Cyrillic letter takes six bytes. So any name but a plain one gets a
 // digest, as a real login gives each account a short ID. No plain name has its capital letter.
 func subjectOf(name string) (string, error) {
 	name = runes.Remove(runes.In(unicode.Variation_Selector)).String(name) // a keyboard puts one after many an emoji
+	name = emojiJoiner.ReplaceAllString(name, "$1")
 	folded, err := precis.Nickname.CompareKey(name)
 	if err != nil || plainName.MatchString(folded) {
 		return folded, err

@@ -98,6 +98,7 @@ function shelfTrouble(shelf, complete) {
   const at = `in ${shelf.region}`;
   if (shelf.stranded) return { tone: "bad", who, what: `${at} is stranded, and its objects are refused` };
   if (!complete) return;
+  if (shelf.state === "retiring" && shelf.holder && !shelf.objects) return { tone: "muted", who, what: `${at} is empty, and will be gone in some minutes` };
   if (shelf.state !== "open") return { tone: "warn", who, what: `${at} is ${shelf.state}` };
   if (!shelf.holder) return { tone: "bad", who, what: `${at} has no holder` };
   if (shelf.timeless) return { tone: "bad", who, what: `${at} cannot tell the time, since its voters' clocks disagree. Procedures that use it wait` };

@@ -40,7 +40,7 @@ export function showPanels(cluster, followed) {
   else if (status.refusals?.some(({ reason }) => reason !== "caller")) showHealth("warn", "Refusing some");
   else if (status.warnings) showHealth("warn", "Needs attention");
   else if (status.proxies.some((proxy) => proxy.full)) showHealth("warn", "Busy");
-  else if (troubles.length > 0 || !status.settled) showHealth("warn", "Settling");
+  else if (troubles.some((trouble) => trouble.tone === "warn") || !status.settled) showHealth("warn", "Settling");
   else showHealth("good", "Healthy");
   show(byId("silence"), []);
   show(byId("figures"), figures(cluster));
@@ -116,7 +116,7 @@ function finding(cluster, { key, location, error }) {
     html("ol", { class: kind }, names.map((name) => html("li", { "--colour": cluster.colourOfProxy(name) }, html("span", {}, name))));
   return [
     location.exists
-      ? html("p", {}, "Held by ", holder, ` after ${count(location.moves, "move")}.`)
+      ? html("p", {}, "Held by ", holder, ".")
       : html("p", {}, "There is no such object. Its name is kept by ", holder, "."),
     html("h3", {}, "A request goes"),
     location.way.length > 0 ? stops("way", location.way) : html("p", { class: "bad" }, "It got no answer."),
