@@ -39,6 +39,16 @@ type FailingProcedure struct {
 	Errors    uint64 `json:"errors"`
 }
 
+// BusyProcedure counts a procedure's runs in the same time, at the proxies where they have taken 30 ms or more.
+type BusyProcedure struct {
+	Procedure string `json:"procedure"`
+	Runs      uint64 `json:"runs"`
+	// Costly counts those so long that they share a quarter of their proxy's thread.
+	Costly uint64 `json:"costly"`
+	// Microseconds is the processor time of all.
+	Microseconds int64 `json:"microseconds"`
+}
+
 func modulePath(module string) string { return "/v1/procedures/" + url.PathEscape(module) }
 
 // Deploy installs a module of procedures from its Starlark source. Calls that

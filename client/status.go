@@ -36,6 +36,8 @@ type Status struct {
 	Modules []Module       `json:"modules"`
 	// Failing lists the procedures that have errors in at least 5 of their recent calls, and in 5% of them.
 	Failing []FailingProcedure `json:"failing,omitempty"`
+	// BusyProcedures begins with the one that has taken the most time.
+	BusyProcedures []BusyProcedure `json:"busy_procedures,omitempty"`
 	// Refusals has what the proxies have refused in the last seconds, the highest priority first.
 	Refusals []Refusals `json:"refusals,omitempty"`
 	// Recovering lists the lost shelves whose objects are not back yet.

@@ -24,8 +24,8 @@ type remote struct {
 	urls, tokenFile, caFile string
 	manifest, proxy         string
 	timeout                 time.Duration
-	// single is for a question about the proxy that is asked, which no other may answer in its place.
-	single bool
+	// reached has the URLs of the client that connect has made.
+	reached []string
 }
 
 // action is the work of a command that talks to a cluster.
@@ -62,9 +62,7 @@ func (r *remote) connect() (*client.Client, error) {
 	} else if err := r.readManifest(&config); err != nil {
 		return nil, err
 	}
-	if r.single && len(config.URLs) > 1 {
-		return nil, hinted(fmt.Errorf("this is a question for one proxy, and there are %d to ask", len(config.URLs)), "name it with --url, or with --via in a cluster of `fletch dev`")
-	}
+	r.reached = config.URLs
 	if r.tokenFile != "" {
 		token, err := plaintext.ReadValue(r.tokenFile)
 		if err != nil {

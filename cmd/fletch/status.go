@@ -95,6 +95,7 @@ func describeStatus(w io.Writer, s *client.Status) {
 			fmt.Fprintf(w, "%s\t%s\t%.0f\n", hot.Key, hot.Holder, hot.Rate)
 		}
 	}
+	describeBusyProcedures(w, s.BusyProcedures)
 	describeRefusals(w, s.Refusals)
 	fmt.Fprintln(w)
 	fmt.Fprintln(w, describeUpgrade(s))
@@ -117,6 +118,15 @@ func describeLoad(s *client.Status, p *client.ProxyStatus) string {
 		return "-"
 	}
 	return fmt.Sprintf("%d%%", p.Load)
+}
+
+func describeBusyProcedures(w io.Writer, busy []client.BusyProcedure) {
+	if len(busy) > 0 {
+		fmt.Fprintln(w, "\nBUSY PROCEDURE\tRECENT RUNS\tMS EACH\tCOSTLY")
+	}
+	for _, p := range busy[:min(len(busy), 5)] {
+		fmt.Fprintf(w, "%s\t%d\t%.3f\t%d%%\n", p.Procedure, p.Runs, float64(p.Microseconds)/1000/float64(p.Runs), 100*p.Costly/p.Runs)
+	}
 }
 
 func describeRefusals(w io.Writer, refusals []client.Refusals) {

@@ -16,6 +16,8 @@ import (
 	"github.com/halden-market/fletch/internal/cli/offline"
 	"github.com/halden-market/fletch/internal/cli/testrunner"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/core/timeshare"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/users"
 )
@@ -27,7 +29,7 @@ type tryFlags struct {
 	*callFlags
 	module, objects, region string
 	set                     []string
-	scheduled               bool
+	scheduled, timed        bool
 	claims                  map[string]string
 }
 
@@ -59,6 +61,7 @@ For several calls, and to run their follow-ups, see "fletch test".`,
 	cmd.Flags().StringArrayVar(&f.set, "set", nil, "one more value, `KEY=JSON` or KEY=@FILE")
 	cmd.Flags().StringVar(&f.region, "region", offline.DefaultRegion, "the `name` that ctx.region tells")
 	cmd.Flags().BoolVar(&f.scheduled, "scheduled", false, "run it as a follow-up")
+	cmd.Flags().BoolVar(&f.timed, "time", false, "say how many steps and how much processor time it takes")
 	cmd.Flags().StringToStringVar(&f.claims, "as", nil, "run it under the module's rules, for a user with these `claims`, like sub=ann,home=osaka")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		t, err := f.try(out, args[0], args[1])
@@ -90,6 +93,9 @@ func (f *tryFlags) try(out *printer, path, function string) (*trial, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.timed {
+		noteCost(out, cluster.Cost(request))
+	}
 	answer := cluster.Call(request)
 	trace := testrunner.PrintedText(answer.Printed)
 	if answer.Err != nil && answer.Err.Faulty {
@@ -110,6 +116,14 @@ func (f *tryFlags) try(out *printer, path, function string) (*trial, error) {
 		t.FollowUps = append(t.FollowUps, operations.DescribeFollowUp(f))
 	}
 	return t, nil
+}
+
+func noteCost(out *printer, cost procedure.Cost) {
+	verdict := "cheap"
+	if cost.Time > timeshare.CheapTime {
+		verdict = fmt.Sprintf("COSTLY: calls of over %v share a quarter of their holder's thread. Use smaller values, or do less", timeshare.CheapTime)
+	}
+	fmt.Fprintf(out.cmd.ErrOrStderr(), "%d steps and %.3f ms on this machine, which is %s.\n", cost.Steps, cost.Measured.Seconds()*1000, verdict)
 }
 
 // fill stores the objects that the flags give, and returns them. One that is null stays absent.

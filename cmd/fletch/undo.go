@@ -143,7 +143,7 @@ It is safe to run again, if its times are absolute.`,
 	var since, until undo.Moment
 	addScopeFlags(cmd, &r.Scope, &since)
 	flags.Var((*moment)(&until), "until", "only changes before this time")
-	writer := flags.String("written-by", "", "only changes by this `module`, or one version of it, like prices@2")
+	writer := flags.String("written-by", "", "only changes by this `module` or procedure, or one version of it, like prices or prices.raise@2")
 	flags.StringVar(&r.Operation, "operation", "", "only the changes of the operation with this `ID`")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "change nothing, and say what would be")
 	flags.BoolVar(&r.AcceptGaps, "accept-gaps", false, "undo what the feed has, although it may lack some of those changes")
@@ -170,11 +170,12 @@ It is safe to run again, if its times are absolute.`,
 }
 
 func parseCulprit(r *undo.Revert, writer string) error {
-	module, version, versioned := strings.Cut(writer, "@")
-	r.Module = module
+	name, version, versioned := strings.Cut(writer, "@")
+	module, function, dotted := strings.Cut(name, ".")
+	r.Module, r.Function = module, function
 	r.ModuleVersion, _ = strconv.ParseUint(version, 10, 32) // an error leaves 0
-	if versioned && (r.ModuleVersion == 0 || module == "") || strings.Contains(module, ".") {
-		return fmt.Errorf("--written-by is a module, like prices or prices@2, and not %q", writer)
+	if versioned && (r.ModuleVersion == 0 || module == "") || dotted && (module == "" || function == "" || strings.Contains(function, ".")) {
+		return fmt.Errorf("--written-by is a module or a procedure, like prices or prices.raise@2, and not %q", writer)
 	}
 	if r.Operation != "" {
 		const length = 36 // an epoch may follow
@@ -210,7 +211,11 @@ func printRevert(out *printer, keys []*undo.Key, dryRun bool) error {
 	err := out.print(map[string]any{"dry_run": dryRun, "keys": append([]*undo.Key{}, keys...)}, func(w io.Writer) {
 		fmt.Fprintln(w, "KEY\tCHANGES\tVERDICT")
 		for _, k := range keys {
-			fmt.Fprintf(w, "%s\t%d\t%s\n", k.Key, k.Changes, cmp.Or(k.Verdict, "unfinished"))
+			verdict := cmp.Or(k.Verdict, "unfinished")
+			if dryRun && verdict == undo.Reverted {
+				verdict = "would be " + verdict
+			}
+			fmt.Fprintf(w, "%s\t%d\t%s\n", k.Key, k.Changes, verdict)
 		}
 	})
 	if dryRun {

@@ -79,6 +79,8 @@ func TestBadCodeIsRevertedAndLaterChangesStay(t *testing.T) {
 		{"revert --key= --operation " + later, 1, "--key is empty", "0;21;0;null;0;"},
 		{revert, 1, "5 keys are left", "0;21;0;null;0;"}, // one call has changed them all
 		{revert + " --split --dry-run", 0, "3 of 5 keys would be", "0;21;0;null;0;"},
+		{"revert --prefix p/ --written-by tally.add@2 --split --dry-run" + since, 0, "would be reverted\np/b", "0;21;0;null;0;"},
+		{"revert --prefix p/ --written-by tally.subtract" + since, 1, "has no procedure subtract", "0;21;0;null;0;"},
 		{revert + " --split", 1, "2 keys are left", "11;21;0;40;null;"},
 		{revert + " --split", 1, "0 of 5 keys are", "11;21;0;40;null;"},
 		{"revert --key p/b --operation " + later, 0, "1 of 1", "11;0;0;40;null;"},

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -33,6 +34,13 @@ func TestSafeToStopAnswersForNoOtherProxy(t *testing.T) {
 	t.Parallel()
 	c := startSmall(t, 3, 2)
 	admin, meant, other := c.admin(), c.Process("tokyo-1"), c.Process("tokyo-2")
+	eventually(t, func() error { // just after a start, no voter may be to spare
+		command, output := admin.begins(within(t), "safe-to-stop tokyo-2 --url "+meant.URL+","+other.URL)
+		if err := command.Wait(); err != nil || !strings.Contains(output.String(), "tokyo-2 can be restarted") {
+			return errors.New(output.String())
+		}
+		return nil
+	})
 	meant.Pause()
 	defer meant.Resume()
 	admin.types("safe-to-stop --url "+meant.URL+","+other.URL, 1, "one proxy")

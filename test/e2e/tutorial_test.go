@@ -110,3 +110,8 @@ func TestThePageOnModellingWorks(t *testing.T) {
 	t.Parallel()
 	newPageReader(t).follow(manualPage(t, "modelling.md"))
 }
+
+func TestTheRecipesForAShopsDataRunAsPrinted(t *testing.T) {
+	t.Parallel()
+	newPageReader(t).follow(manualPage(t, "shop-data.md"))
+}

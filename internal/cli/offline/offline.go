@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	strictjson "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -178,11 +179,43 @@ func (c *Cluster) Call(r Request) Answer {
 		}
 	}
 	op.ID = c.newID()
+	return c.run(c.contextOf(r), op)
+}
+
+// Cost is what a call would take on a proxy that is like this machine. It changes nothing, and is zero if the call cannot run.
+func (c *Cluster) Cost(r Request) (least procedure.Cost) {
+	body, err := r.body()
+	if err != nil {
+		return least
+	}
+	op, refusal := operations.ReadCall(r.Procedure, body, r.User)
+	if refusal != nil || c.modules[op.Call.Module] == nil {
+		return least
+	}
+	began := time.Now()
+	for try := range 3 { // the first warms up, and any may be interrupted
+		_, cost := c.modules[op.Call.Module].RunOn(c, c.contextOf(r), op, c.valuesOf(op), func() time.Duration { return time.Since(began) }, procedure.MaxTime)
+		if try == 0 || cost.Measured < least.Measured {
+			least = cost
+		}
+	}
+	return least
+}
+
+func (c *Cluster) contextOf(r Request) object.Context {
 	ctx := object.Context{Now: c.Now, Region: r.Region}
 	if r.Scheduled {
 		ctx.Allowance = object.FullAllowance
 	}
-	return c.run(ctx, op)
+	return ctx
+}
+
+func (c *Cluster) valuesOf(op *object.Operation) []object.Value {
+	values := make([]object.Value, len(op.Keys))
+	for i, key := range op.Keys {
+		values[i] = c.Get(key)
+	}
+	return values
 }
 
 // newID looks random, so that no procedure comes to rely on the order of IDs.
@@ -197,11 +230,7 @@ func (c *Cluster) run(ctx object.Context, op *object.Operation) Answer {
 	if module == nil || !module.Has(op.Call.Function) {
 		return Answer{Err: &client.Error{Outcome: client.Refused, Code: "no_procedure", Detail: "there is no procedure " + op.Call.Module + "." + op.Call.Function}}
 	}
-	values := make([]object.Value, len(op.Keys))
-	for i, key := range op.Keys {
-		values[i] = c.Get(key)
-	}
-	effects, trace := module.RunTraced(c, ctx, op, values)
+	effects, trace := module.RunTraced(c, ctx, op, c.valuesOf(op))
 	op = op.WithFound(effects.Outcome.Found)
 	trace = module.locate(trace)
 	if outcome := effects.Outcome; outcome.Status != object.Succeeded {

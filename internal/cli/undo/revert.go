@@ -35,6 +35,7 @@ type Revert struct {
 	Clock         Clock
 	Until         time.Time
 	Module        string
+	Function      string
 	ModuleVersion uint64
 	Operation     string
 	DryRun        bool
@@ -99,8 +100,8 @@ func (r *Revert) undoes(c *client.FeedChange) bool {
 
 // blames reports whether a change meets the conditions other than times.
 func (r *Revert) blames(c *client.FeedChange) bool {
-	module, _, _ := strings.Cut(c.Procedure, ".")
-	return (r.Operation == "" || c.Operation == r.Operation) &&
+	module, function, _ := strings.Cut(c.Procedure, ".")
+	return (r.Operation == "" || c.Operation == r.Operation) && (r.Function == "" || function == r.Function) &&
 		(r.Module == "" || module == r.Module) && (r.ModuleVersion == 0 || c.ModuleVersion == r.ModuleVersion)
 }
 
@@ -217,6 +218,8 @@ func (r *Revert) checkConditions(ctx context.Context) error {
 		return fmt.Errorf("nothing was reverted, and no module is called %s", r.Module)
 	case modules[i].Version < r.ModuleVersion:
 		return fmt.Errorf("nothing was reverted, and the module %s has no version %d", r.Module, r.ModuleVersion)
+	case r.Function != "" && !slices.Contains(modules[i].Procedures, r.Function):
+		return fmt.Errorf("nothing was reverted, and the module %s has no procedure %s", r.Module, r.Function)
 	}
 	return nil
 }

@@ -17,6 +17,9 @@ const (
 	logErrorsEvery = 10 * time.Second
 	// recentPeriod is how long calls count as recent: at least once that, and at most twice.
 	recentPeriod = 30 * time.Second
+	// A procedure's recent time is reported from notableTime on, and from the cluster version timesSince.
+	notableTime = recentPeriod / 1000
+	timesSince  = 4
 )
 
 // ProcedureStats counts how the calls of one procedure have ended at this proxy, follow-ups included.
@@ -58,7 +61,10 @@ type callTally struct {
 	periodEnd         time.Duration
 }
 
-type callCounts struct{ calls, errors uint64 }
+type callCounts struct {
+	calls, errors, runs, costly uint64
+	time                        time.Duration
+}
 
 // placeOfFault finds the file and the line. The rest of an error may quote a value, which no erasure could get back from a log.
 var placeOfFault = regexp.MustCompile(`^[\w/.-]+\.star(:\d+)+`)
@@ -85,8 +91,11 @@ func (c *callTallies) count(call *object.Call, status object.Status, fault strin
 func (c *callTallies) spend(call *object.Call, cost procedure.Cost) {
 	t := c.tally(procedureName{call.Module, call.Function})
 	t.Time += cost.Measured
+	t.current.time += cost.Measured
+	t.current.runs++
 	if cost.Time > timeshare.CheapTime {
 		t.Costly++
+		t.current.costly++
 	}
 }
 
@@ -123,13 +132,20 @@ func (c *callTallies) age(t *callTally) {
 	t.periodEnd = c.env.Now + recentPeriod
 }
 
-// review logs the errors that are due, and lists the procedures that have had some recently.
+// review logs the errors that are due, and lists the procedures that have recently had some, or taken much time.
 func (c *callTallies) review() (failing []atlas.FailingProcedure) {
 	for _, t := range c.all {
 		c.logIfDue(t)
 		c.age(t)
-		if errors := t.current.errors + t.previous.errors; errors > 0 {
-			failing = append(failing, atlas.FailingProcedure{Name: t.Name, Calls: t.current.calls + t.previous.calls, Errors: errors})
+		told := atlas.FailingProcedure{Name: t.Name, Errors: t.current.errors + t.previous.errors}
+		if told.Errors > 0 {
+			told.Calls = t.current.calls + t.previous.calls
+		}
+		if spent := t.current.time + t.previous.time; spent >= notableTime && c.env.View.Format.InUse >= timesSince {
+			told.Time, told.Runs, told.Costly = spent, t.current.runs+t.previous.runs, t.current.costly+t.previous.costly
+		}
+		if told.Errors > 0 || told.Time > 0 {
+			failing = append(failing, told)
 		}
 	}
 	return failing

@@ -15,6 +15,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
 )
@@ -28,10 +29,11 @@ type metrics struct {
 	traffic  *trafficMeter
 	refusals *refusalMeter
 	// other measures all requests that are not operations on objects.
-	other                  *meter
-	travel, gather, commit prometheus.Observer
-	overRate, overShare    prometheus.Counter
-	overWatched            prometheus.Counter
+	other                         *meter
+	self                          object.ProxyID
+	travel, queue, gather, commit prometheus.Observer
+	overRate, overShare           prometheus.Counter
+	overWatched                   prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -41,7 +43,7 @@ func newMetrics(s *Server) *metrics {
 	s.addAuthorityMetrics(factory)
 	phases := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "fletch_phase_seconds", Buckets: waitBuckets,
-		Help: "Where the waits of writes went: travel to the holder and back, gather of their objects, commit.",
+		Help: "Where the waits of writes went: travel to the holder and back, queue for a busy proxy, gather of their objects, commit.",
 	}, []string{"phase"})
 	m := &metrics{
 		traffic: newTrafficMeter(r), refusals: newRefusalMeter(r),
@@ -51,7 +53,7 @@ func newMetrics(s *Server) *metrics {
 		waits: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "fletch_request_seconds", Help: "The time from a request's arrival to its answer.", Buckets: waitBuckets,
 		}, []string{"kind"}),
-		travel: phases.WithLabelValues("travel"), gather: phases.WithLabelValues("gather"), commit: phases.WithLabelValues("commit"),
+		self: s.config.Self, travel: phases.WithLabelValues("travel"), queue: phases.WithLabelValues("queue"), gather: phases.WithLabelValues("gather"), commit: phases.WithLabelValues("commit"),
 	}
 	limited := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "fletch_caller_refusals_total", Help: "Requests refused because their caller was over its own limit: rate, connections or watched_keys.",
@@ -63,7 +65,9 @@ func newMetrics(s *Server) *metrics {
 }
 
 func (m *metrics) observePhases(answer *node.Answer, wait time.Duration) {
-	m.travel.Observe(travel(answer, wait).Seconds())
+	queue, travel := splitWait(m.self, answer, wait)
+	m.travel.Observe(travel.Seconds())
+	m.queue.Observe(queue.Seconds())
 	m.gather.Observe(answer.Gather.Seconds())
 	m.commit.Observe(answer.Commit.Seconds())
 }
@@ -198,7 +202,11 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 func collectCalls(out chan<- prometheus.Metric, procedures []node.ProcedureStats) {
 	desc := prometheus.NewDesc("fletch_procedure_calls_total",
 		"Calls and follow-ups that ran here, by outcome: succeeded, rejected by reject(), or error.", []string{"procedure", "outcome"}, nil)
+	seconds := prometheus.NewDesc("fletch_procedure_seconds_total", "The processor time of the runs here.", []string{"procedure"}, nil)
+	costly := prometheus.NewDesc("fletch_procedure_costly_runs_total", "Runs here that took so long that they share a quarter of the proxy's thread.", []string{"procedure"}, nil)
 	for _, p := range procedures {
+		out <- prometheus.MustNewConstMetric(seconds, prometheus.CounterValue, p.Time.Seconds(), p.Name)
+		out <- prometheus.MustNewConstMetric(costly, prometheus.CounterValue, float64(p.Costly), p.Name)
 		for outcome, count := range map[string]uint64{"succeeded": p.Succeeded, "rejected": p.Rejected, "error": p.Errors} {
 			out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(count), p.Name, outcome)
 		}

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +31,10 @@ func (s *Server) get(x *exchange) (p *problem.Problem) {
 func (x *exchange) answerGet() {
 	value := x.Reply.Outcome.Got[0]
 	x.setETag(value.Version)
+	if has := x.Request.Header.Peek("If-None-Match"); len(has) > 0 && bytes.Equal(has, x.Response.Header.Peek("ETag")) {
+		x.SetStatusCode(http.StatusNotModified)
+		return
+	}
 	x.answer(append(operations.AppendValue(operations.AppendKey(x.scratch.out[:0], x.named), value), '}'))
 }
 
@@ -169,9 +175,14 @@ func (x *exchange) setETag(version object.Version) {
 	x.Response.Header.SetBytesV("ETag", append(tag, '"'))
 }
 
-// travel is the part of a wait that was not spent at the holder.
-func travel(answer *node.Answer, wait time.Duration) time.Duration {
-	return max(wait-answer.Gather-answer.Commit, 0)
+// splitWait divides the part of a wait that is neither gather nor commit. An answer of this proxy's own has not travelled.
+func splitWait(self object.ProxyID, answer *node.Answer, wait time.Duration) (queue, travel time.Duration) {
+	rest := max(wait-answer.Gather-answer.Commit, 0)
+	if answer.Holder == self {
+		return rest, 0
+	}
+	queue = min(answer.Queue, rest)
+	return queue, rest - queue
 }
 
 // explainTime adds Server-Timing for a client that asks. A user is never told the holder.
@@ -179,8 +190,9 @@ func (s *Server) explainTime(x *exchange, answer *node.Answer, wait time.Duratio
 	if !x.wantsTiming {
 		return
 	}
-	timing := fmt.Sprintf("travel;dur=%.3f, gather;dur=%.3f, commit;dur=%.3f, total;dur=%.3f",
-		operations.Millis(travel(answer, wait)), operations.Millis(answer.Gather), operations.Millis(answer.Commit), operations.Millis(time.Since(x.Time())))
+	queue, travel := splitWait(s.config.Self, answer, wait)
+	timing := fmt.Sprintf("travel;dur=%.3f, queue;dur=%.3f, gather;dur=%.3f, commit;dur=%.3f, total;dur=%.3f",
+		operations.Millis(travel), operations.Millis(queue), operations.Millis(answer.Gather), operations.Millis(answer.Commit), operations.Millis(time.Since(x.Time())))
 	if holder := s.backend.Atlas().Proxy(answer.Holder); holder != nil && x.Identity == nil {
 		timing += fmt.Sprintf(", holder;desc=%q", holder.Name)
 	}

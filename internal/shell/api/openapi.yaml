@@ -71,6 +71,7 @@ paths:
                   key: {$ref: "#/components/schemas/Key"}
                   version: {$ref: "#/components/schemas/Version"}
                   value: {$ref: "#/components/schemas/Value"}
+        "304": {description: "`If-None-Match` has the object's ETag, and no other. A tag is good only in the cluster that gave it."}
         "404": {$ref: "#/components/responses/Absent"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -1278,7 +1279,7 @@ components:
     Timing:
       name: Fletch-Timing
       in: header
-      description: Any value asks for a Server-Timing header, with travel, gather, commit, total and, for a service token, the holder.
+      description: Any value asks for a Server-Timing header, with travel, queue, gather, commit, total and, for a service token, the holder.
       schema: {type: string}
     Direct:
       name: Fletch-Direct
@@ -1691,6 +1692,17 @@ components:
               rate: {type: number, description: A second.}
               proxies: {type: integer, description: How many proxies' clients get them.}
               most_at: {type: string, description: The proxy with most.}
+        busy_procedures:
+          type: array
+          description: The runs of the last 30 to 60 s, at the proxies where they have taken 30 ms or more. The procedure with the most time is first.
+          items:
+            type: object
+            required: [procedure, runs, costly, microseconds]
+            properties:
+              procedure: {type: string}
+              runs: {type: integer}
+              costly: {type: integer, description: Runs so long that they share a quarter of their proxy's thread.}
+              microseconds: {type: integer, description: The processor time of all runs.}
         failing:
           type: array
           description: Procedures with errors in at least 5 calls, and in 5% of them, during the last 30 to 60 s and since their module changed.

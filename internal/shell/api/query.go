@@ -155,7 +155,7 @@ func (x *exchange) checkQuery(takes params) *problem.Problem {
 	return nil
 }
 
-// checkConditions lets a read have If-None-Match, If-Modified-Since and Range, which caches add. The whole state answers those too.
+// checkConditions lets a read have If-None-Match, If-Modified-Since and Range, which caches add. The whole state answers those too, or a 304 the object's own tag.
 func (x *exchange) checkConditions(r *route) *problem.Problem {
 	has := func(header string) bool { return len(x.Request.Header.PeekAll(header)) > 0 }
 	writes := r.method != http.MethodGet

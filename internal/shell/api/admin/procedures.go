@@ -191,3 +191,13 @@ func describeFailing(procedures []atlas.FailingProcedure) (failing []client.Fail
 	}
 	return failing
 }
+
+func describeBusy(procedures []atlas.FailingProcedure) (busy []client.BusyProcedure) {
+	for _, p := range procedures {
+		if p.Runs > 0 {
+			busy = append(busy, client.BusyProcedure{Procedure: p.Name, Runs: p.Runs, Costly: p.Costly, Microseconds: p.Time.Microseconds()})
+		}
+	}
+	slices.SortFunc(busy, func(a, b client.BusyProcedure) int { return cmp.Compare(b.Microseconds, a.Microseconds) })
+	return busy
+}

@@ -177,7 +177,8 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 		Complete: v.complete, Settled: cluster.Settled, AtlasLeader: v.proxy(cluster.Leader), AtlasVoters: v.lives(a.Voters),
 		Proxies: v.describeProxies(parents, cluster), Regions: v.describeRegions(), Shelves: v.describeShelves(),
 		Hot: v.describeHot(cluster), Moves: v.describeMoves(cluster), Modules: []client.Module{}, Restore: describeRestore(a),
-		Failing: describeFailing(cluster.Failing), Refusals: v.describeRefusals(cluster.Fullness), Warnings: diagnosis.Warnings(a, cluster),
+		Failing: describeFailing(cluster.Failing), BusyProcedures: describeBusy(cluster.Failing),
+		Refusals: v.describeRefusals(cluster.Fullness), Warnings: diagnosis.Warnings(a, cluster),
 		ClusterVersion: int(a.Format.InUse), RequiredVersion: int(a.Format.Required),
 	}
 	if a.Settings.Placement == atlas.Pull {
