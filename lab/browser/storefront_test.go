@@ -126,7 +126,7 @@ const preamble = `{
 	};
 	window.told = [];
 	new MutationObserver((changes) => {
-		for (const { target, addedNodes } of changes) if (target.id === "notice") told.push(addedNodes[0].textContent);
+		for (const { target, addedNodes } of changes) if (target.id === "notice" && addedNodes.length > 0) told.push(addedNodes[0].textContent);
 	}).observe(document, { childList: true, subtree: true });
 }`
 

@@ -107,7 +107,7 @@ func (s *Server) Tally() *traffic.Tally {
 // outcomeOf sorts an answer by its status. The problem is the handler's, if it had one.
 func outcomeOf(status int, p *problem.Problem) traffic.Outcome {
 	switch status {
-	case http.StatusOK:
+	case http.StatusOK, http.StatusNotModified:
 		return traffic.Succeeded
 	case http.StatusConflict, http.StatusPreconditionFailed:
 		if p.Error {
