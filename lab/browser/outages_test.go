@@ -13,7 +13,7 @@ import (
 const outage = `{
 	const send = fetch;
 	window.name ||= %q;
-	const down = () => Response.json({ outcome: "refused", code: "unavailable", detail: "down", sure_for: "*" }, { status: 503, headers: { "Retry-After": "60" } });
+	const down = () => Response.json({ outcome: "refused", code: "unavailable", detail: "down", sure_for: "*" }, { status: 503 });
 	window.fetch = (url, init) => (!url.includes(window.name) ? send(url, init) : url.includes("/v1/") ? Promise.resolve(down()) : Promise.reject(new TypeError("Failed to fetch")));
 }`
 

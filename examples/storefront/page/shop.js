@@ -7,6 +7,7 @@ import * as view from "./view.js";
 const show = "show/aurora";
 const loginTimeoutMs = 10_000;
 const retryMs = 2000;
+const slowMs = 3000;
 
 const query = new URLSearchParams(location.search);
 const name = query.get("name");
@@ -39,8 +40,9 @@ async function login() {
 // The outcome of a write is then "unknown", so the request must be one that may happen twice.
 async function patiently(request) {
   for (;;) {
+    const slow = setTimeout(view.waitForShop, slowMs); // the client takes far longer to give up
     try {
-      const answer = await request();
+      const answer = await request().finally(() => clearTimeout(slow));
       view.stopWaiting();
       return answer;
     } catch (error) {

@@ -67,7 +67,7 @@ export function waitForShop() {
   if (drawnAccount) return; // only the answer to her join was lost
   waiting = true;
   setLink("Reconnecting", "unpaid");
-  notify("The shop is out of reach. This page keeps trying.", "lasting");
+  notify("The shop does not answer yet. This page keeps trying.", "lasting");
 }
 
 export function stopWaiting() {
