@@ -87,7 +87,7 @@ func (k *gatekeeper) work() {
 	p := k.process
 	if k.rang {
 		k.polling, k.rang = false, false
-		k.gate.Polled()
+		k.gate.Polled(p.region.now)
 	}
 	for {
 		step, found := k.gate.Next(p.region.now)

@@ -73,7 +73,7 @@ func TestNobodyStaysAwayMuchLongerThanTheRefusalsHaveLasted(t *testing.T) {
 	}
 }
 
-func TestSparingTurnsLeaveHalfOfThePaceToOthers(t *testing.T) {
+func TestSparingTurnsLeaveMostOfThePaceToOthers(t *testing.T) {
 	const perSecond = 4000
 	var turns Turns
 	var line LastTurn
@@ -82,7 +82,7 @@ func TestSparingTurnsLeaveHalfOfThePaceToOthers(t *testing.T) {
 	for range 5 * perSecond {
 		last = turns.GiveSparingly(&line, object.Low, 0, now)
 	}
-	if !near(last.Seconds(), 10, 0.05) {
+	if !near(last.Seconds(), 5*sparingPart, 0.05) {
 		t.Errorf("five seconds' worth return in %v", last)
 	}
 }
@@ -118,7 +118,7 @@ func TestACrowdsFirstTurnsKeepThePace(t *testing.T) {
 	var turns Turns
 	var line LastTurn
 	var last time.Duration
-	for shopper := range object.Caller(10 * fewestReturns / 2) {
+	for shopper := range object.Caller(10 * fewestSparing) {
 		last = turns.GiveSparingly(&line, object.Normal, shopper, start)
 	}
 	if !near(last.Seconds(), 10, 0.05) {

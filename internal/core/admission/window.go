@@ -163,6 +163,11 @@ func (w *Window) measure(trip, wait, now time.Duration) {
 // Full reports whether a request has lately waited at the holder for longer than it should.
 func (w *Window) Full(now time.Duration) bool { return w.fullAt != 0 && now-w.fullAt < fullFor }
 
+// Light reports whether so little is under way, to a holder that is not full, that it could all be sent again without harm.
+func (w *Window) Light(now time.Duration) bool {
+	return float64(w.underWay) <= 4*w.first && !w.Full(now)
+}
+
 // Strained reports whether the holder is known to be full, or to be silent.
 func (w *Window) Strained(now time.Duration) bool {
 	return w.Full(now) || w.underWay > 0 && now-max(w.heardAt, w.busySince) >= silence

@@ -50,6 +50,8 @@ type Attempt struct {
 	Sent Millis
 	// Judged is the version of the atlas that accepted its token. 0 stands for the origin's present one.
 	Judged uint64
+	// Waited is how long its proxy's gate has kept it.
+	Waited Millis
 }
 
 // DatingSlack is how far a client's reckoning may be behind a shelf's wall clocks.

@@ -14,8 +14,9 @@ import (
 // to do, a retry makes that queue grow faster than it drains. Its age cannot tell the two apart. So it is sent again on
 // news that explains a loss: a shelf has a new leader, or a link has lost messages. Holders drop nothing that is awaited.
 //
-// Some losses leave no news here, as on a link between two other proxies. For those there is lostAfter. The windows keep
-// waits far below that, and such a retry has a place in one. So even then a holder gets only a window's worth in that time.
+// Some losses leave no news here, as on a link between two other proxies. A request that is one of a few in its window
+// is therefore sent again after longestTrip, which can fill no queue. For a crowd there is lostAfter. The windows keep waits
+// far below that, and such a retry has a place in one. So even then a holder gets only a window's worth in that time.
 
 const (
 	// lostAfter leaves a request that was silently lost a second for its retry, of the three that a bad day allows.
@@ -49,11 +50,17 @@ func (r *request) patience() time.Duration {
 	return lostAfter
 }
 
-// overdue reports whether a request has been under way for longer than most of its window's take. Whatever has
-// put off its resendAt, such as its size, puts this off as much.
-func (r *request) overdue(now time.Duration) bool {
-	age := now - (r.resendAt - r.patience())
-	return age >= inTransit && (r.place.window == nil || age >= r.place.Slowest())
+// seemsLost reports whether a request has been under way for longer than most of its window's take, and there is either news
+// of a loss or no crowd that a retry would add to. Whatever has put off its resendAt, such as its size, puts this off as much.
+func (r *request) seemsLost(now time.Duration) bool {
+	age, w := now-(r.resendAt-r.patience()), r.place.window
+	switch {
+	case w == nil:
+		return r.inDoubt && age >= inTransit
+	case r.inDoubt:
+		return age >= max(inTransit, w.Slowest())
+	}
+	return w.Light(now) && age >= max(longestTrip, w.Slowest())
 }
 
 // benignRetry reports whether the try under way is the first since a change of leader.
@@ -120,7 +127,7 @@ func (t *tracker) resend() {
 		case r.leaderChanged && now >= r.resendAt:
 			t.windows.renew(&r.place)
 			t.retry(r)
-		case r.inDoubt && !r.leaderChanged && r.overdue(now), now >= r.resendAt && t.findPlace(r):
+		case !r.leaderChanged && r.seemsLost(now), now >= r.resendAt && t.findPlace(r):
 			t.retry(r)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
+	"github.com/halden-market/fletch/internal/core/fitness"
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -95,6 +96,41 @@ func TestSilenceAloneFreesNoPlaceAndIsRetriedOnlyAsALastResort(t *testing.T) {
 	}
 	if b.advance(lostAfter); b.Resends != size || b.window.Use() != use {
 		t.Errorf("%d of %d were sent again, and the window's use went from %.1f to %.1f", b.Resends, size, use, b.window.Use())
+	}
+}
+
+func TestAFewSilentRequestsAreRetriedSoon(t *testing.T) {
+	b := newBurst(admission.FirstSize)
+	if b.advance(longestTrip - 10*time.Millisecond); b.Resends != 0 {
+		t.Fatalf("%d were sent again that may be on their way", b.Resends)
+	}
+	if b.advance(10 * time.Millisecond); b.Resends != admission.FirstSize {
+		t.Errorf("%d were sent again", b.Resends)
+	}
+}
+
+func TestAWaitAtTheGateShortensThatForAWindow(t *testing.T) {
+	const atGate = 400
+	b, refused := newBurst(admission.FirstSize), false
+	b.windows.apply(b.window, admission.Claim{}, spanOf(object.Attempt{Waited: atGate}, time.Minute, b.env.Now), func(_ place, refusal *wire.Answer) {
+		refused = refusal != nil
+	})
+	if b.advance(admission.Patience - atGate*time.Millisecond); !refused {
+		t.Error("it still waits when its client is about to send a copy")
+	}
+}
+
+func TestAProxyThatIsShortOfTimeAsksItsRefusedBackSlowly(t *testing.T) {
+	lastTurn := func(delay time.Duration) (turn time.Duration) {
+		b := newBurst(0)
+		b.env.Delay = delay
+		for shopper := range object.Caller(5000) {
+			turn = b.windows.fullRefusal(b.window, admission.Claim{Caller: shopper, User: true}, b.env.Now).RetryAfter
+		}
+		return turn
+	}
+	if idle, full := lastTurn(0), lastTurn(fitness.FullAt); idle > 2*time.Second || full < 30*time.Second {
+		t.Errorf("the last of a crowd is asked back in %v by an idle proxy, and in %v by a full one", idle, full)
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	// A batch leaves at once when it has batchKeys keys or batchAskers askers.
 	batchKeys   = 256
 	batchAskers = 1024
+	// tripMemory is about how many batches a long trip is remembered for.
+	tripMemory = 32
 	// bypassFor is how long batches go straight to the holder, once one has been lost.
 	bypassFor = 5 * time.Second
 	// The values of answers are kept for seenFor, and up to seenBytes for each shelf.
@@ -52,6 +54,8 @@ type sharedLine struct {
 	// A batch has been lost at lostAt, on its way to the holder lostFor.
 	lostFor object.ProxyID
 	lostAt  time.Duration
+	// trip is the longest that a batch has lately taken. One that was lost counts with all its time.
+	trip time.Duration
 
 	slots     map[object.Key]int // into next's keys
 	seen      map[object.Key]seenValue
@@ -144,6 +148,10 @@ func (l *sharedLine) add(question *wire.SharedRead, who asker) {
 	l.next.askers = append(l.next.askers, who)
 }
 
+// patience is how long a batch is given. Full proxies make its six hops slow. If it were taken for lost then, its
+// answer would go to waste, and all its readers would ask again just when there is least time for that.
+func (l *sharedLine) patience() time.Duration { return min(max(2*l.trip, longestTrip), lostAfter) }
+
 // Flush sends the batches that are due.
 func (s *SharedReads) Flush() {
 	for _, l := range s.lines {
@@ -176,14 +184,15 @@ func (s *SharedReads) send(l *sharedLine) {
 		b.fail()
 		return
 	}
-	holder := s.router.Holder(l.shelf)
-	s.requests.start(nil, longestTrip, func(r *request) {
-		r.shared = true
+	holder, left := s.router.Holder(l.shelf), s.env.Now
+	s.requests.start(nil, l.patience(), func(r *request) {
+		r.shared, r.resendAt = true, r.deadline
 		if r.sends == 1 {
 			b.read.Stop, b.read.ReplyTo = stop, s.requests.replyTo(r)
 			s.env.Send(to, &b.read)
 		}
 	}, func(reply wire.Message) bool {
+		l.trip = max(l.trip-l.trip/tripMemory, s.env.Now-left)
 		if answer, answered := reply.(*wire.Answer); answered && len(answer.Places) == len(b.read.Keys) {
 			s.answered(l, b, answer)
 		} else {

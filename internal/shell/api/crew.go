@@ -1,6 +1,9 @@
 package api
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
 // idleHands is the most goroutines that a crew keeps without work. They save those who wait for a throttle from growing a new stack each.
 const idleHands = 256
@@ -17,6 +20,7 @@ type crew struct {
 	jobs      []func()
 	next      int // of jobs
 	summoned  bool
+	working   int             // hands
 	idle      []chan struct{} // the most recently busy last
 	dismissed bool
 }
@@ -57,7 +61,15 @@ func (c *crew) work() {
 	call := make(chan struct{}, 1)
 	for called := true; called; _, called = <-call {
 		c.mu.Lock()
+		if c.working > 0 && c.next < len(c.jobs) {
+			// Go may have interrupted that hand to give others a turn, and would run this one first. A backlog
+			// would then pass from hand to hand for most of a second, while the core and the peers waited.
+			c.mu.Unlock()
+			runtime.Gosched()
+			c.mu.Lock()
+		}
 		c.summoned = false
+		c.working++
 		for c.next < len(c.jobs) {
 			job := c.jobs[c.next]
 			c.next++
@@ -66,6 +78,7 @@ func (c *crew) work() {
 			job()
 			c.mu.Lock()
 		}
+		c.working--
 		if c.dismissed || len(c.idle) == idleHands {
 			close(call)
 		} else {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -10,9 +11,12 @@ import (
 )
 
 const (
-	// Slice is the time that clients get between two polls. A checkout waits for about ten polls, at several proxies.
-	// A shorter one would make smaller batches, in which each operation costs more.
+	// Slice is the most time that clients get between two polls. A shorter one makes smaller batches, in which each operation costs more.
 	Slice = 10 * time.Millisecond
+	// longestPoll is how long a poll should last. A checkout waits for about ten, at several proxies, and its client sends a copy after a second.
+	longestPoll = 3 * Slice
+	// A slice changes by sliceStep at a poll, and is never less than leastSlice.
+	sliceStep, leastSlice = Slice / 16, Slice / 4
 	// choreShare is the part of all time that chores may take while requests wait to start.
 	choreShare = 0.15
 	// GatePatience is the longest that a request waits to start. It leaves time for an answer before its client sends a copy.
@@ -58,13 +62,15 @@ type Step[T any] struct {
 //   - Chores are reading, refusing, accepting and handshakes. They share choreShare of all time, and whatever is left of a
 //     slice in which no request waits to start. Whoever they do not reach stays in the kernel, at no cost.
 //
-// It settles because no crowd can change either bound. A poll lasts as long as the work that the slices before it have
-// started, so its length is bounded too, sets off no timer, and brings no copies. Nothing is learned during an overload
-// that could keep work from starting after it.
+// It settles because no crowd can raise either bound. A poll lasts as long as the work that the slices before it have started.
+// Where that is over longestPoll, as on cores that others share, slices shrink until it is not. So it sets off no timer, and brings
+// no copies. Twelve polls that keep nobody waiting restore the slice, so nothing that an overload has taught outlasts it.
 //
 // Invariant: a request is unread, in a line, or waiting to be refused. Those in lines are exactly those in deadlines.
 type Gate[T any] struct {
 	used       time.Duration // of the slice
+	cut        time.Duration // off the slice
+	ranOutAt   time.Duration // when a step first found the slice used up, or 0
 	credit     time.Duration // of the chores' share
 	creditedAt time.Duration
 	open       bool
@@ -126,9 +132,10 @@ func (g *Gate[T]) Next(now time.Duration) (step Step[T], found bool) {
 		}
 	}
 	if !g.HasRoom() {
+		g.ranOutAt = cmp.Or(g.ranOutAt, now)
 		return step, false
 	}
-	if 2*g.used < Slice { // a crowd that outruns the share for a whole timeout gets half of each slice too
+	if 2*g.used < g.slice() { // a crowd that outruns the share for a whole timeout gets half of each slice too
 		if step, found = g.unread.overdue(now); found {
 			return step, true
 		}
@@ -156,13 +163,22 @@ func (g *Gate[T]) Charge(step *Step[T], took time.Duration) {
 }
 
 // Polled begins the next slice.
-func (g *Gate[T]) Polled() { g.used = 0 }
+func (g *Gate[T]) Polled(now time.Duration) {
+	if g.ranOutAt != 0 && now-g.ranOutAt > longestPoll {
+		g.cut = min(g.cut+sliceStep, Slice-leastSlice)
+	} else {
+		g.cut = max(g.cut-sliceStep, 0)
+	}
+	g.used, g.ranOutAt = 0, 0
+}
+
+func (g *Gate[T]) slice() time.Duration { return Slice - g.cut }
 
 // HasRoom reports whether some of the slice is left.
-func (g *Gate[T]) HasRoom() bool { return g.used < Slice || g.open }
+func (g *Gate[T]) HasRoom() bool { return g.used < g.slice() || g.open }
 
 // WantsPoll reports whether half of the slice is used. A proxy with time to spare thus has the next before anybody waits.
-func (g *Gate[T]) WantsPoll() bool { return 2*g.used >= Slice && !g.open }
+func (g *Gate[T]) WantsPoll() bool { return 2*g.used >= g.slice() && !g.open }
 
 // Waiting counts the steps that are still to be taken.
 func (g *Gate[T]) Waiting() int {
@@ -220,7 +236,7 @@ func (g *Gate[T]) TurnsAway(read *Step[T], claim Claim, now time.Duration) (retr
 
 // Wait puts a request that a step has read in line. A later step starts it, or refuses it once it has waited for some time.
 func (g *Gate[T]) Wait(read *Step[T], claim Claim, patience, now time.Duration) {
-	if g.used < 2*Slice { // reading it is a part of its work, unless a whole crowd is joining empty lines
+	if g.used < 2*g.slice() { // reading it is a part of its work, unless a whole crowd is joining empty lines
 		read.Task, read.shared = Start, false
 	}
 	if g.deadlines == nil {

@@ -48,6 +48,7 @@ type model struct {
 	gate                      Gate[*guest]
 	reading, answering, round time.Duration
 	slowdown                  time.Duration
+	othersWork                time.Duration // for each unit of the poll's own
 	now, came                 time.Duration
 	names                     rand.PCG
 	spent                     [Start + 1]time.Duration
@@ -93,7 +94,7 @@ func (m *model) arrive(s *stream) *guest {
 
 // play makes cycles of a slice and a poll.
 func (m *model) play(length time.Duration, streams ...*stream) {
-	for end := m.now + length; m.now < end; m.gate.Polled() {
+	for end := m.now + length; m.now < end; m.gate.Polled(m.now) {
 		began, poll := m.now, m.round
 		for _, s := range streams {
 			for s.due += s.perSecond * (m.now - m.came).Seconds(); s.due >= 1; s.due-- {
@@ -110,7 +111,7 @@ func (m *model) play(length time.Duration, streams ...*stream) {
 				poll += step.Visitor.work * 3 / 4
 			}
 		}
-		m.now += poll * m.slowdown
+		m.now += poll * (m.slowdown + m.othersWork)
 		m.longestCycle = max(m.longestCycle, m.now-began)
 	}
 }
@@ -179,6 +180,20 @@ func TestInASurgeAGateWorksAndRefusesTheRestQuickly(t *testing.T) {
 				t.Errorf("%d refusals are overdue", overdue)
 			}
 		})
+	}
+}
+
+// On cores that others share, the work of a whole slice would take so long that admitted requests were sent twice.
+func TestSlicesShrinkWhilePollsAreLongAndThenReturn(t *testing.T) {
+	m := newModel(t)
+	m.othersWork = 2
+	m.play(2*time.Second, crowd(shoppers, 1))
+	m.longestCycle = 0
+	if m.play(2*time.Second, crowd(shoppers, 1)); m.longestCycle > 5*Slice {
+		t.Errorf("a slice and a poll take up to %v", m.longestCycle)
+	}
+	if m.play(2*time.Second, crowd(shoppers, 0.05)); m.gate.slice() != Slice {
+		t.Errorf("with time to spare, a slice is %v", m.gate.slice())
 	}
 }
 

@@ -302,7 +302,7 @@ func (k *Gatekeeper) rang() {
 		k.crowdedUntil = k.now() + GatePatience
 	}
 	k.polling, k.pressed = false, false
-	k.gate.Polled()
+	k.gate.Polled(k.now())
 	k.proceed()
 }
 
