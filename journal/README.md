@@ -220,6 +220,8 @@ These were written after the fact.
 | [core-costs](core-costs.md) | less CPU and garbage in the core |
 | [fewer-packets](fewer-packets.md) | what an operation sends at the peak, and what it need not |
 | [direct-log](direct-log.md) | syncs that bypass the kernel's cache |
+| [front-log](front-log.md) | one sync for each record, in place of two |
+| [an-ordinary-day](an-ordinary-day.md) | what the fixes for old disks cost each operation, what won that back, and why reads take no lease |
 | [the-crew](the-crew.md) | serving requests without a goroutine for each |
 | [the-shortcut](the-shortcut.md) | running procedures without the interpreter |
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
