@@ -19,7 +19,7 @@ export function askWho(regions, { refusal = "", name = "", region = "" } = {}) {
 }
 
 export function greet(name, region, query) {
-  $("brand").href = `?${query}`;
+  $("brand").setAttribute("href", `?${query}`);
   $("who").replaceChildren(h("bdi", {}, name), h("span", {}, `· ${region}`));
   setLink("Connecting", "");
 }

@@ -81,6 +81,6 @@ func (w *window) note(took time.Duration) {
 		w.size = min(w.size*3/2, w.most)
 	}
 	if w.size >= leastWindow {
-		w.even.SetLimit(rate.Limit(float64(w.size) / median.Seconds()))
+		w.even.SetLimit(rate.Limit(float64(w.size) / min(median, time.Second).Seconds())) // a longer time is an outage, and no round trip
 	}
 }
