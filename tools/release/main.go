@@ -53,7 +53,7 @@ func main() {
 
 func build(platforms []string, commit, python string) error {
 	if _, err := run(repository, nil, python, "-c", "import setuptools, wheel"); err != nil {
-		return fmt.Errorf("%s lacks setuptools or wheel, which the Python client needs. Install them, or say make release PYTHON=...", python)
+		return fmt.Errorf("%s lacks setuptools or wheel, which the Python client needs. Install them, or give make another with PYTHON=PATH", python)
 	}
 	r, err := newRelease(commit)
 	if err != nil {
