@@ -138,7 +138,7 @@ func pagedShelves(shelves int) (proxy http.HandlerFunc, bytes int) {
 		}
 		answer, _ := summary.MarshalMsg(nil)
 		if key := object.Key(r.FormValue("shelf")); r.FormValue("from") != "" {
-			answer, _ = (&backup.Page{Entries: []backup.Entry{{Key: key, Name: true}, {Key: key, Value: value}}}).MarshalMsg(nil)
+			answer, _ = (&backup.Page{Entries: []backup.Entry{{Key: key, Name: true}, {Key: key, Rank: 1, Value: value}}}).MarshalMsg(nil)
 		}
 		_, _ = w.Write(answer)
 	}, shelves * (len(value) + summary.Msgsize())

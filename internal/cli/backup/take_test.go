@@ -49,7 +49,7 @@ func (s *scripted) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case uint32(shelf) == s.missing:
 		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.FormValue("from") != "":
-		answer, _ = (&backup.Page{Entries: []backup.Entry{{Key: key, Name: true}, {Key: key, Value: []byte("1")}}}).MarshalMsg(nil)
+		answer, _ = (&backup.Page{Entries: []backup.Entry{{Key: key, Name: true}, {Key: key, Rank: 1, Value: []byte("1")}}}).MarshalMsg(nil)
 	default:
 		summary := backup.Summary{Entries: 2, Shelf: object.ShelfID(shelf), Heard: []object.ShelfID{1, 2, 3}}
 		for n := 0; shelf == 1 && n < object.BucketCount(""); n++ {
