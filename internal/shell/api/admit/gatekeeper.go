@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	systemclock "github.com/halden-market/fletch/internal/shell/clock"
+	"github.com/halden-market/fletch/internal/shell/runtimetune"
 )
 
 // Visitor is a connection or a request at the gate.
@@ -303,6 +304,7 @@ func (k *Gatekeeper) rang() {
 	}
 	k.polling, k.pressed = false, false
 	k.gate.Polled(k.now())
+	k.gate.Overlap(runtimetune.HasSecond() && k.core.Ration() == 0)
 	k.proceed()
 }
 
