@@ -13,7 +13,7 @@ The lab had the same limit: with 13,500 connections in use, it sent 1.6 times th
 Each objection of [ten tabs](tabs.md) has one answer.
 
 - *Browsers would leave the tuned path.* The proxy prefers HTTP/1.1, so only a client that offers nothing else gets HTTP/2.
-- *Every limit would need a second form.* Each request under way has a lane, which admission takes for a connection. So shares, eviction, revocation and the room for answers hold unchanged.
+- *Every limit would need a second form.* Each request under way has a circuit, which admission takes for a connection. So shares, eviction, revocation and the room for answers hold unchanged.
 - *A second parser.* A request is written out as HTTP/1.1, and judged by the same code. That costs about 1 µs.
 - *Watches and large bodies* get 421. They gain nothing from sharing, and would need all of flow control.
 

@@ -117,6 +117,9 @@ func (g *Generator) Prepare(plan Plan, _ *None) error {
 	return err
 }
 
+// mostSharedAttempts bounds a generator's memory, where files do not.
+const mostSharedAttempts = 1 << 18
+
 func newWork(plan Plan, file string, tune bool) (*work, error) {
 	w := &work{plan: plan, file: file, limit: connectionLimit(), tune: tune, untune: func() {}}
 	trust, err := plan.Trust()
@@ -135,10 +138,13 @@ func newWork(plan Plan, file string, tune bool) (*work, error) {
 	}
 	w.client = rest.New(plan.Bundle.AdminToken, trust, w.limit)
 	w.client.Direct, w.client.HTTP2 = w.layout.Direct, plan.HTTP2
-	// Some connections are always idle at the wrong proxy.
+	attempts := w.limit * 3 / 4 // some connections are always idle at the wrong proxy
+	if plan.HTTP2 {
+		attempts = mostSharedAttempts
+	}
 	w.driver = load.New(load.Config{
 		System: w.client, Shoppers: w.shoppers, Directory: plan.Directory,
-		History: w.history, Attempts: w.limit * 3 / 4, Delays: !plan.NoDelays, Rules: plan.Rules,
+		History: w.history, Attempts: attempts, Delays: !plan.NoDelays, Rules: plan.Rules,
 		Receipts: plan.Bundle.Settings.Receipts, Answered: w.crowd.Recorder.Answered, Direct: w.layout.Direct, Batches: true,
 	})
 	return w, nil

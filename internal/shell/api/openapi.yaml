@@ -3,7 +3,7 @@ info:
   title: Fletch
   version: "1"
   description: |
-    Every proxy serves this whole API, over HTTP/1.1. All operations on objects are strictly serializable.
+    Every proxy serves this whole API, over HTTP/1.1, and small operations over HTTP/2 too. All operations on objects are strictly serializable.
 
     An error is a problem document whose `outcome` says what happened:
 

@@ -14,7 +14,7 @@ import (
 // trunk is an HTTP/2 connection, on which a balancer or a service has many operations under way. They share its system calls,
 // its TLS records and its wake-ups, and a crowd needs no handshakes. It carries only ordinary requests.
 //
-// Each request under way has a lane, which admission takes for a connection like any other. So every limit and share that goes
+// Each request under way has a circuit, which admission takes for a connection like any other. So every limit and share that goes
 // by connections holds here too, and has no second form. The trunk itself only pays for its bytes.
 //
 // Its goroutine waits for input. A step of the gate then reads all that has come, and refuses each request or puts it in line.
@@ -22,7 +22,7 @@ import (
 //
 // Invariants:
 //   - The input and the connection's account belong to that step while it is due, and otherwise to the goroutine.
-//   - A lane is in use by h2, or idle, or closed.
+//   - A circuit is in use by h2, or idle, or closed.
 //   - The connection is never closed for another while started is above 0, or those answers are unwritten.
 type trunk struct {
 	server *Server
@@ -35,7 +35,7 @@ type trunk struct {
 
 	mu      sync.Mutex
 	h2      *h2.Conn
-	idle    []*lane // the most recently used last
+	idle    []*circuit // the most recently used last
 	started int
 	// paid counts the answers since the last read that earn it credit, as they would a connection. The last was at paidAt.
 	paid   int
@@ -57,7 +57,7 @@ func (s *Server) serveTrunk(c *conn) {
 		err := t.receive()
 		c.Socket.Rest()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			t.closeIdleLanes()
+			t.closeIdleCircuits()
 			continue
 		}
 		if err == nil {
@@ -99,31 +99,41 @@ func (t *trunk) receive() error {
 
 func (t *trunk) notice() { t.server.gate.Notice(t, t.conn.party, t.conn.caller) }
 
+// fillsPerStep have room for all the requests that a client may send at once. A later step would take old ones for new.
+const fillsPerStep = 5
+
 // Take implements admit.Visitor.
 func (t *trunk) Take(read *admit.Visit) {
-	full := t.fill()
-	d := desks.Get().(*desk)
-	defer d.giveBack()
-	rest, err := t.input, error(nil)
-	for more := true; more; {
-		var stream *h2.Stream
-		t.mu.Lock()
-		stream, rest, err = t.h2.Next(rest)
-		t.mu.Unlock()
-		if more = stream != nil; more {
-			t.conn.Socket.Credit -= admit.RequestCost
-			stream.Owner.(*lane).offer(d, read)
-			d.clear()
-		}
+	var err error
+	full := true
+	for fills := 0; full && err == nil && fills < fillsPerStep; fills++ {
+		full = t.fill()
+		err = t.offerAll(read)
+		t.conn.Socket.Rest()
+		t.collectCredit()
+		t.flush()
 	}
-	t.input = t.input[:copy(t.input, rest)]
-	t.conn.Socket.Rest()
-	t.collectCredit()
-	t.flush()
 	if full && err == nil {
 		t.notice()
 	} else {
 		t.stepped <- err
+	}
+}
+
+// offerAll hands each whole request of the input to its circuit.
+func (t *trunk) offerAll(read *admit.Visit) error {
+	d := desks.Get().(*desk)
+	defer d.giveBack()
+	for input := t.input; ; d.clear() {
+		t.mu.Lock()
+		stream, rest, err := t.h2.Next(input)
+		t.mu.Unlock()
+		if input = rest; stream == nil {
+			t.input = t.input[:copy(t.input, rest)]
+			return err
+		}
+		t.conn.Socket.Credit -= admit.RequestCost
+		stream.Owner.(*circuit).offer(d, read)
 	}
 }
 
@@ -162,34 +172,34 @@ func (t *trunk) Grant() *h2.Stream {
 		return nil
 	}
 	for len(t.idle) > 0 {
-		l := t.idle[len(t.idle)-1]
-		if t.idle = t.idle[:len(t.idle)-1]; l.conn.BeginRequest() {
-			return &l.stream
+		c := t.idle[len(t.idle)-1]
+		if t.idle = t.idle[:len(t.idle)-1]; c.conn.BeginRequest() {
+			return &c.stream
 		}
 	}
-	if l := newLane(t); t.server.conns.Admit(&l.conn.Connection) && l.conn.BeginRequest() {
-		return &l.stream
+	if c := newCircuit(t); t.server.conns.Admit(&c.conn.Connection) && c.conn.BeginRequest() {
+		return &c.stream
 	}
 	return nil
 }
 
 // TakeBack implements h2.Host.
 func (t *trunk) TakeBack(stream *h2.Stream) {
-	l := stream.Owner.(*lane)
-	t.server.endRequest(l.conn)
-	l.conn.Socket.Rest()
-	if l.last || t.closed {
-		t.server.conns.Close(&l.conn.Connection)
+	c := stream.Owner.(*circuit)
+	t.server.endRequest(c.conn)
+	c.conn.Socket.Rest()
+	if c.last || t.closed {
+		t.server.conns.Close(&c.conn.Connection)
 	} else {
-		t.idle = append(t.idle, l)
+		t.idle = append(t.idle, c)
 	}
 }
 
-func (t *trunk) closeIdleLanes() {
+func (t *trunk) closeIdleCircuits() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, l := range t.idle {
-		t.server.conns.Close(&l.conn.Connection)
+	for _, c := range t.idle {
+		t.server.conns.Close(&c.conn.Connection)
 	}
 	t.idle = nil
 }
@@ -229,7 +239,7 @@ func (t *trunk) close() {
 	t.closed = true
 	t.h2.Close()
 	t.mu.Unlock()
-	t.closeIdleLanes()
+	t.closeIdleCircuits()
 	t.flush()
 	t.server.conns.Close(&t.conn.Connection)
 }

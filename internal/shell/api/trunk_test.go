@@ -175,7 +175,7 @@ func TestARequestThatIsResetAtTheGateNeverStarts(t *testing.T) {
 	h.expectUntouched()
 }
 
-func TestAUserHasOnlyHerShareOfLanes(t *testing.T) {
+func TestAUserHasOnlyHerShareOfCircuits(t *testing.T) {
 	h := start(t, Config{})
 	ann, trunk := h.login(admin.MaxLimit, 2).as("ann"), h.trunk(nil)
 	arrived, release := make(chan struct{}), make(chan struct{})
@@ -195,7 +195,7 @@ func TestAUserHasOnlyHerShareOfLanes(t *testing.T) {
 	}
 }
 
-func TestARevocationEndsATokensLanesAndNotTheirTrunk(t *testing.T) {
+func TestARevocationEndsATokensCircuitsAndNotTheirTrunk(t *testing.T) {
 	h := start(t, Config{Limits: Limits{Park: time.Hour}})
 	ann, trunk := h.login(admin.MaxLimit, 0).as("ann"), h.trunk(nil)
 	h.transport.CloseIdleConnections()
@@ -245,5 +245,5 @@ func TestManyCallersOnATrunkEachGetTheirOwnAnswers(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	eventually(t, "its idle lanes were closed", func() bool { return h.server.conns.Count() == 1 })
+	eventually(t, "its idle circuits were closed", func() bool { return h.server.conns.Count() == 1 })
 }

@@ -3,7 +3,7 @@
 // It has no goroutine, lock or socket. It is given input, and returns whole requests, written as HTTP/1.1 so that one parser
 // judges them all. It is given answers, and returns output. Frames and header blocks are parsed by golang.org/x/net.
 //
-// It promises that a connection has at most MaxStreams requests, each in a Stream that its Host has granted, and that no
+// It promises that a connection has a bounded number of requests, each in a Stream that its Host has granted, and that no
 // input makes it keep more. A stream that its client resets still counts until it has been answered.
 package h2
 
@@ -22,6 +22,8 @@ const (
 	Protocol, Preface = "h2", http2.ClientPreface
 	// MaxStreams is how many requests a connection may have under way.
 	MaxStreams = 256
+	// mostGranted leaves room for as many again that were reset, which their client no longer counts.
+	mostGranted = 2 * MaxStreams
 	// InputBytes is the buffer that Next needs. No frame or header block may be longer.
 	InputBytes = 32 << 10
 

@@ -139,7 +139,7 @@ func TestAnAnswerKeepsToBothWindows(t *testing.T) {
 
 func TestResetsMakeNoRoomForMoreRequests(t *testing.T) {
 	p := newPeer()
-	for i := range uint32(MaxStreams + 1) {
+	for i := range uint32(mostGranted + 1) {
 		p.head(2*i+1, true, "/")
 		_ = p.WriteRSTStream(2*i+1, http2.ErrCodeCancel)
 	}
@@ -148,7 +148,7 @@ func TestResetsMakeNoRoomForMoreRequests(t *testing.T) {
 	for _, s := range requests {
 		p.conn.Answer(s, 200, nil, []byte("1"))
 	}
-	if p.expect(t, ""); len(requests) != MaxStreams || p.granted != 0 {
+	if p.expect(t, ""); len(requests) != mostGranted || p.granted != 0 {
 		t.Errorf("%d were passed on, and %d are in use", len(requests), p.granted)
 	}
 }

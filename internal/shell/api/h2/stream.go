@@ -69,7 +69,7 @@ func (c *Conn) takeHead(f *http2.MetaHeadersFrame) (*Stream, error) {
 	}
 	c.lastID = f.StreamID
 	var s *Stream
-	if len(c.streams) < MaxStreams {
+	if len(c.streams) < mostGranted {
 		s = c.host.Grant()
 	}
 	if s == nil {
