@@ -807,7 +807,7 @@ These verdicts come from reading the changes, unless they name a run.
 |---|---|
 | `TestTheAtlasIsRecoveredByTwoProxiesThatAreUp` | Two of six were a minority. Now one of three or four dies, and the others restart. The demands are the same |
 | `TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk` | **Weaker.** No command that we tried leads to a roll of one at version 3. A test of the atlas alone checks the rule |
-| Stories that also ran at version 1 or 2 | They run at 3 and 4 |
+| Stories that also ran at version 1 or 2 | They run at 3 and 4. Nine breakages then survived, and [have new tests](one-protocol.md) |
 | `TestALeavingProxyStaysWhileAGroupMayNeedIt`, `TestTheLastCopyOfAKeyDoesNotLeave` | The other proxies now report, since a removal needs most of the roll |
 | `TestFullBucketsMoveAFewParcelsAtATime` | Its taker answers flushes. The limits are the same |
 | `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | Its case without second witnesses is gone with version 2 |

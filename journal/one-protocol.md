@@ -27,4 +27,6 @@ The operator starts 86c36ac3 on it again, raises the version, and begins anew.
 **What it gains.** About 340 lines of the core, and 20 tests of the weaker modes. The gate loses two rolling upgrades of five minutes each.
 `make upgrade-older` takes two minutes on two busy cores, and plays both ways up from the real programs of both releases.
 
-**What was lost.** Some stories ran at version 1 because later guards hide their rule. They now run at version 3, where a broken rule may be covered by the next.
+**What was lost.** Some stories ran at version 1 because later guards hide their rule. At version 3 they still pass, but nine of 31 breakages that we tried then survived,
+since witnesses or the gate covered for the broken rule. Each is caught again: five by tests of one group or one function, where nothing else guards, two by stories that now
+look at the replica, and one by a story that loses its second witness too. The ninth became two breakages, with a story and a test of the witness.

@@ -94,7 +94,7 @@ func TestAllFormerVotersTogetherDoNotOutvoteThePresentOnes(t *testing.T) {
 	atEachVersion(t, allFormerVotersReturn)
 }
 
-// atEachVersion is for rules that witnesses make almost needless, since version 1 has none.
+// atEachVersion is for rules that witnesses make almost needless. Version 3 has fewer of those.
 func atEachVersion(t *testing.T, test func(*testing.T, format.Version)) {
 	for version := format.Oldest; version <= format.Newest; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {

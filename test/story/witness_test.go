@@ -124,8 +124,10 @@ func TestAShelfWhoseDisksAllWentBackStopsIfAnyProxyKnewOfTheWrite(t *testing.T) 
 			leader := d.Machines()[slices.IndexFunc(d.Machines(), func(m *sim.Machine) bool {
 				return slices.ContainsFunc(m.Core().Stats().Groups, func(r node.ReplicaState) bool { return r.ID == 0 && r.Leader == m.ID() })
 			})]
-			d.rollBack[leader]()
-			leader.Restart()
+			for _, m := range []*sim.Machine{leader, d.outsider("osaka")} { // the latter is the write's second witness
+				d.rollBack[m]()
+				m.Restart()
+			}
 		},
 	} {
 		play := func(s *story.Stage) {

@@ -88,3 +88,19 @@ func TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne(t *testing
 		}
 	}
 }
+
+// The origin is no voter, so it is the commit's witness, and must still be one after a crash.
+func TestAnAnswerWaitsUntilItsMarkIsOnItsOriginsDisk(t *testing.T) {
+	f := newFixture()
+	a := f.View.Edit()
+	a.Shelves = []atlas.Shelf{{ID: 1, Voters: []object.ProxyID{2, 3, 5}}}
+	f.Adopt(atlas.NewView(a))
+	w, mark, released := newWitness(f.Env, &replicaSet{env: f.Env}, nil), object.Mark{Shelf: 1, Term: 2, Index: 7}, false
+	w.note(wire.KnownMark{Mark: mark})
+	w.confirm(&wire.Answer{Shelf: 1, Holder: 2, Mark: mark}, func(a *wire.Answer) { released = a != nil })
+	w.saver.endRound(f.Now, true, w.known, func() uint64 { return 1 })
+	early := released
+	if w.saver.synced(1); early || !released {
+		t.Errorf("it is released before the sync: %t, and after: %t", early, released)
+	}
+}
