@@ -51,3 +51,7 @@ Ten proxies in five regions, on a quiet machine of 32 cores, in turn. The script
 
 That window let the median task take a quarter longer than its best. For tasks of 190 ms that is a queue of up to 47 ms, and the sale stood in it.
 It now goes by the quickest tenth, allows 10 ms, and starts tasks evenly.
+
+**That change has not been measured on a quiet machine.** On three shared cores, with five proxies and 20,000 orders, the noise was larger than any difference.
+The sale's p99, alone and then beside the job, was 270 and 280 ms, and 36 and 108, with the old window. With an early form of the new one it was 93 and 109, and 108 and 183.
+Until it is, a `--rate` is what protects a sale: the script's 650 calls a second cost it 2 ms.
