@@ -30,7 +30,7 @@ func startDatabase(t *testing.T, settings ...string) *database {
 	if len(programs) == 0 {
 		t.Fatal("this needs Debian's postgresql")
 	}
-	dir, err := os.MkdirTemp("", "fletch-postgres")
+	dir, err := os.MkdirTemp("/tmp", "fletch-postgres") // $TMPDIR may be closed to the server's user, or too long for a socket
 	check(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	d := &database{t: t, url: fmt.Sprintf("postgres:///postgres?host=%s&user=fletch", dir), programs: programs[0], dir: dir, as: &syscall.SysProcAttr{}}
