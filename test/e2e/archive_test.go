@@ -175,6 +175,11 @@ func TestAnArchiveSettlesWhatAKilledCommandHasLeft(t *testing.T) {
 	}
 	a.types("get late/deleted", 1, "")
 
+	leave("soon")
+	a.put("soon", "2")
+	a.types("archive soon"+a.to, 0, "1 moved")
+	a.expectRow("soon", "archived 2")
+
 	// The killed command's write is still on its way when its value is asked back.
 	op, version := leave("slow")
 	a.types("unarchive slow"+a.from, 0, "1 moved")
