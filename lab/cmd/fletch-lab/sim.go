@@ -71,10 +71,14 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
   fletch-lab sim --workload workloads/rolling-deploy.json --no-check --busiest 3 --trace 20,21 --until 30s`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !slices.Contains([]string{"", "on", "off"}, c.guests) {
+				return fmt.Errorf("guests can be on or off, but not %q", c.guests)
+			}
 			if timed.workload != "" {
 				timed.run.regions = cmp.Or(c.regions, 40)
 				timed.run.proxies = cmp.Or(c.proxies, 10)
 				timed.config.Threads = c.workers
+				timed.config.GuestCalls = c.guests == "on"
 				if cmd.Flags().Changed("seed") {
 					timed.run.adjust.Seed = c.first
 				}
@@ -102,12 +106,12 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.IntVar(&c.backups, "backups", 0, "backups to take, instead of what the seed draws")
 	flags.BoolVar(&c.upgrade, "upgrade", false, "upgrade the cluster during the faults")
 	flags.StringVar(&c.thresholds, "thresholds", "", "the core's thresholds of load, instead of what the seed draws: low or production")
-	flags.StringVar(&c.guests, "guests", "", "guest calls, and a sale for them, instead of what the seed draws: on or off")
+	flags.StringVar(&c.guests, "guests", "", "guest calls, on or off. A seed that has them gets a sale for them, and a quarter draw that")
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
 	timed.add(flags)
-	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "upgrade", "thresholds", "guests", "verbose", "since"} {
+	for _, name := range []string{"seeds", "fresh", "for", "failures", "faults", "follow-ups", "buyers", "upgrade", "thresholds", "verbose", "since"} {
 		command.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	root.AddCommand(command)
@@ -157,9 +161,6 @@ func (c *campaign) prepare() error {
 	}
 	if c.regions != 0 && (c.regions < 3 || c.regions > 40) || c.proxies < 0 || c.workers < 1 {
 		return errors.New("use 3 to 40 regions, and at least one proxy and one seed at a time")
-	}
-	if !slices.Contains([]string{"", "on", "off"}, c.guests) {
-		return fmt.Errorf("guests can be on or off, but not %q", c.guests)
 	}
 	if !slices.Contains([]string{"", "low", "production"}, c.thresholds) {
 		return fmt.Errorf("the thresholds can be low or production, but not %q", c.thresholds)
