@@ -90,6 +90,7 @@ These were written after the fact.
 | [the-hot-holder](the-hot-holder.md) | what a real holder of 18,000 writes a second spends its thread on, and why its sale stays put |
 | [a-full-holder](a-full-holder.md) | why requests waited for carts at a full holder, and why checkouts pass its whole backlog |
 | [the-holders-other-work](the-holders-other-work.md) | the tables, the thread and the other roles of a sale's holder, and what its watchers' lag came from |
+| [guest-calls](guest-calls.md) | calls that leave their carts at home, and why a holder gains 1.5 times by them, and not 2 |
 | [allotments](allotments.md) | a worldwide sale at local speed, by lending seats to regions; the sizes and shapes that were tried |
 
 ## Surviving faults

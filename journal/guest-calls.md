@@ -1,0 +1,92 @@
+# Guest calls
+**A call on a swamped shelf's hot objects leaves its cart at home.** Only the cart's value travels. One event then takes 32,000 writes
+a second on real processes, where 86c36ac3 takes 21,000. The goal was 50,000. It is behind `--guest-calls`, which is off.
+The steps, and why they are safe, are in [package guest](../internal/core/guest/doc.go), and `spec/guests.pml` models them.
+
+## The problem
+[A holder's thread](the-hot-holder.md) spent 30 to 41 µs on a write, beside the procedure. Most of that was the cart's: taking it in, its receipts
+and timers, logging it twice, giving it back and forgetting it. The procedure took as long again on a helper thread. Both were nearly full,
+so relieving either alone gained nothing: a prototype of guests on one thread took 32,000 where visits took 31,000, and on two it took 59,000.
+Those figures are of one holder on real cores, among simulated proxies.
+
+## What it gains
+`fletch-lab holder` on a quiet machine of 32 cores: 15 proxies in five regions, and four cores for the holder. Each row is **one run**,
+of f5bda964 but for a rebase, unless it says otherwise. Every history was right.
+
+| | Writes a second | The holder's thread, for a write |
+|---|---|---|
+| 86c36ac3 | 20,900 | 43 µs |
+| The switch off | 21,600 | |
+| **Guests** | **32,200** | 28 µs |
+| Guests, with a feed of all keys | 28,200 | |
+
+- With the holder killed at 16,000, the longest checkout took 625 ms, and no backlog was left.
+- In the timed simulator, 200 proxies played a sale that used to collapse. Its first backlog was gone by second 17. After the holder's kill
+  the worst second's p99 was 830 ms, and two seconds later it was 330 again.
+- A sale of one block has not been measured at capacity. Its calls form one chain, so it will gain less.
+
+## Why real processes gain 1.5 times, and the meter said 2
+The holder used only 2.0 of its four cores, while its thread was 87 to 95% busy. This is its profile at 30,600 writes a second.
+
+| The thread | Share of it | In the meter |
+|---|---|---|
+| Runs procedures itself, since the next result is not ready | 29% | yes |
+| Waits for a worker's result | 9% | yes |
+| Admits guests, and makes their replies and statistics | 29% | yes |
+| Calls of carts whose home is the holder itself, which run the old way | 17% | hardly: 1 cart in 200, where here it has 1 in 15 |
+| Following other shelves, Raft, and the shell | 17% | in part |
+
+1. **A small bed gives the holder other work.** It is also a home and a follower. That is a third of its thread.
+2. **Checkouts form a chain,** through the event's counter, and the thread takes results in order. So it runs or awaits most of that chain,
+   and makes replies only in between. The workers computed for a third as long as the thread was busy.
+3. **The bed is nearly full.** Its other 28 cores were 75 to 83% busy, so it ends near 42,000 whatever the holder does.
+   Homes spend a fifth of their threads on [guessing rejections](early-rejections.md).
+
+| Roofline, by that profile | Writes a second |
+|---|---|
+| The thread as it is | 33,000 |
+| This bed's other cores | 42,000 |
+| The thread, if it ran no procedure and awaited none | 53,000 |
+| The counter's chain, on a core of its own (its share is estimated) | 125,000 |
+| Four cores, at 66 µs for the whole process | 60,000 |
+
+A round waits for its batch, so it lasts as long as the chain, whoever runs that. The next steps are to let a batch run while the thread
+admits the next and answers the last, and to measure on a bed of several machines.
+
+## The options
+| For | Chosen | What lost, and why |
+|---|---|---|
+| The order of a lane | Parties are numbered, and served once each, in any order | Strict order needs a lane for each priority, or a checkout waits behind holds. One lost message also stops all that follow |
+| What a home logs | Only the pins. A new leader recalls its parties, and the clients' proxies send the calls again | Logging the calls lets a new leader go on, but stores each on five disks, and sends a call that kills its host for ever |
+| Backups | A home's part waits for the parties that were out at its marker, and takes their objects as they come back | Pausing guests halves a sale's capacity during each backup. Applying replies in the merge puts the protocol into whatever reads a backup |
+| Feeds | The host publishes all of a call's writes, the cart's too | Declining fed keys turns guests off in any real shop. If each side published its own, one call would be two records |
+| A lost host | Its homes put their pinned objects into a parcel that is never sent, which the recovery knows how to revive and report | A second kind of loss, with its own plan and report |
+| When to invite | From 6,000 operations a second, or 1,500 with a backlog, until the load halves | Always: each home then commits for itself, which cost the prototype 38% more processor time on 200 nearly idle proxies |
+
+These were judged by reasoning and by the model. Only the chosen ones were built.
+
+A host declines a call that uses `ctx.need`, deletes, is costly, or lacks an object. A home sends no guest with a value over 4 KiB.
+Such calls visit, as before.
+
+## What the simulator found
+- A later write in the same entry replaced a reply's write to the cart, in the log's compact form.
+- A declined guest's cart left by an express parcel before the end of its pin had committed.
+- A listing's census counted a pinned stub as absent, though its guest had created it.
+
+Since then about 1,100 seeds with guests have passed. One more failed a check of backups wrongly: a follow-up that is rejected early
+changes nothing at its hot object, so it may be on either side of that one's cut.
+
+## Before it is the default
+Thousands more seeds, an hour of somebody's attempts to break it on real processes, three runs in turn of each row above, one block,
+and the cost to idle homes on many machines.
+
+## What can go then
+| | Why it is there |
+|---|---|
+| `exec/adaptive/visits.go`, but for its first branch, with `Release` and `Wake` | Queues visits, and passes them to the hub, so that they share parcels. From 2,000 operations a second, so guests must then be invited from there |
+| `shelf/prefetch.go`, and its callers in `bucket.go` and `custody/maintenance.go` | Hides the cache misses of ten thousand carts and forwards a second |
+| `swampedVisitTime`, and the three uses of `Swamped` in package `followup` | Timers of carts that wait in a sale's backlog |
+| `placeAnchors` in `exec/run.go`, and the test of `Swamped` in `Stats.ran` | Shortcuts for a holder that answers each visitor itself |
+
+That is about 370 lines, where guests added about 2,100. **Plain visits stay:** for declined calls, for transactions, for hot objects that
+swamp no shelf, and for cluster version 3.
