@@ -183,3 +183,5 @@ func (f *fake) AwaitRound()              {}
 func (f *fake) Stats() node.Stats {
 	return node.Stats{Ready: true, Wall: object.Millis(time.Now().UnixMilli())}
 }
+
+func (*fake) AskReplicas(proxies []object.ProxyID) map[object.ProxyID][]node.ReplicaState { return nil }
