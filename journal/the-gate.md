@@ -152,9 +152,8 @@ One parser cannot disagree with itself, and one `allowForCopies` decides `refuse
 - **Handshakes within the share on four cores.** An operator's command took 8 to 9 s, and 0.3 s with the door. Clerks now let them through.
 
 ## Next steps
-1. **Several requests on one connection.** Only that lowers the kernel's half, and it ends the storm of handshakes: a client with a pool opens a connection for each request that waits, and those then time out in the lobby after 10 s.
-2. **A port for operators.** A new connection from a crowd's own address waits behind that crowd.
-3. **A larger cache of tokens,** [as tried above](#why-four-cores-serve-fewer). And trace `busy-day` on too few cores.
-4. **An epoll set for clients,** which would save about 3 µs, and bring the rest of noticing within the bound.
-5. **The throttles and the lobby stay.** They bound strangers on a proxy that is idle, and the memory of handshakes, which the gate does not. Unusual requests are parsed within their share, and only then pass the gate.
+[The client path](the-client-path.md) and [trunks](trunks.md) have what became of the first three: several requests on one connection, a way in for operators, and a larger cache of tokens.
+
+- **An epoll set for clients,** which would save about 3 µs, and bring the rest of noticing within the bound.
+- **The throttles and the lobby stay.** They bound strangers on a proxy that is idle, and the memory of handshakes, which the gate does not. Unusual requests are parsed within their share, and only then pass the gate.
    Bugs [1301](bugs/bug-1301-copied-hellos-shut-newcomers-out.md) and [1302](bugs/bug-1302-a-first-request-overruns-its-timeout.md) are bounds of any proxy that cannot read all, and stay open.

@@ -18,3 +18,17 @@ Each objection of [ten tabs](tabs.md) has one answer.
 - *Watches and large bodies* get 421. They gain nothing from sharing, and would need all of flow control.
 
 A stream that is reset keeps its place until it has been answered, so resets make no room for more work.
+
+## Under attack
+`fletch-lab attack`, with 32 connections against one of three proxies on four shared cores, for 4 s. No run had an election or a failed operation.
+
+| | The neighbour's p99, ms | Cores of all proxies |
+|---|---|---|
+| `trunk-pings` | 33, then 41 | 0.6, then 1.2 |
+| `trunk-unauthorized` | 33, then 42 | 0.7, then 1.6 |
+| `trunk-resets` | 34, then 55 | 0.7, then 2.0 |
+| `trunk-reads` | 35, then 89 | 0.7, then 2.3 |
+
+## What went wrong first
+- The lab kept its limit of 13,500 attempts, which was meant for files. It then sent 3.2 times the capacity when asked for 5, and 4.6 without that limit.
+- A step read 32 KiB of a trunk, and queued another for the rest. That one took old requests for new. A step now reads all that a client may have sent.
