@@ -12,7 +12,7 @@ All 44 million operations were answered, and the history passed its check. The s
 
 ```sh
 bin/fletch-lab node workloads/record-sale.json --seed 9801 --trace-share 0.03 --machines 254 --generators 93 --watcher-generators 30 …
-bin/fletch-lab time journal/runs/reports/time/record-sale-400-96c9bee0.json.gz
+bin/fletch-lab time <(zcat journal/runs/reports/time/record-sale-400-96c9bee0.json.gz)
 ```
 
 | | Measured | The limit | Times the limit |
