@@ -76,7 +76,7 @@ func TestFollowUpCommandsFailIfAShelfIsLeftOut(t *testing.T) {
 	t.Parallel()
 	const id = "019b8c1e-7a40-7c3e-9d52-6f1b0c8e4a77"
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(w, `{"follow_ups":[{"id":"`+id+`","carrier":"order"}],"unanswered":[3]}`)
+		_, _ = io.WriteString(w, `{"follow_ups":[{"id":"`+id+`","carrier":"order"}],"unanswered":[3],"unfinished":[3]}`)
 	}))
 	defer proxy.Close()
 	admin := terminal{t: t, env: []string{"FLETCH_URL=" + proxy.URL, "FLETCH_TOKEN=secret"}}

@@ -146,6 +146,8 @@ func TestAFullProxysPaceHoldsAtBothEndsOfALink(t *testing.T) {
 			l.mu.Unlock()
 			time.Sleep(pace)
 			synctest.Wait()
+			l.mu.Lock()
+			defer l.mu.Unlock()
 			batches[1] = len(out.sizes) - batches[0]
 			return batches
 		}
