@@ -31,3 +31,25 @@ This simulator tells of a closed port once. Real proxies dial again, so their 4.
 | a learner, its snapshot, and the joint change | 0.35 s, and more for a large shelf |
 
 Only a shelf that replaces voters without the atlas could be much quicker. A recovery's fence rests on the atlas's knowing every member, so we did not build that.
+
+## Twenty seeds of four bad days
+The timed simulator played seeds 101 to 120 with checked histories. It had **40 proxies** in ten regions, `--scale 0.002`, and a twentieth of each sale, since 400 proxies take ten minutes of a processor for each seed.
+
+| | The worst phase's p99 of checkouts | The longest wait | Seeds that missed 3 s and 10 s |
+|---|---|---|---|
+| `crash-waves` | 334 ms | 1.1 s | none |
+| `region-loss` | 490 ms | 2.2 s | none |
+| `rolling-deploy` | 471 ms | 1.3 s | none |
+| `sudden-tenth` | unanswered | over 30 s | 3: seeds 106, 107 and 116 |
+
+Those three look like stranded shelves, but we did not trace them. **This says little of 400 proxies,** since a wave of `crash-waves` kills at most two of 40.
+So we also counted, in 2,000 draws on the controller's layout for 400, how often one wave takes most of a shelf's voters:
+
+| | Five voters | Seven |
+|---|---|---|
+| `crash-waves` | 28% of runs, 0.37 shelves a run | 4%, 0.05 |
+| `sudden-tenth` | 95%, 3.2 | 55%, 0.93 |
+
+No haste helps those. Such a shelf waits until its voters return, after 12 or 45 s, since the dead may have a write that nobody else has.
+
+The audit's `three-deaths` broke LIVE-4 in 3 runs of 12, on a full machine. One was [bug 2504](bugs/bug-2504-two-dead-holders.md). In two, a shelf had changed a voter since the scenario had looked, and so had lost three. We did not trace why it had.
