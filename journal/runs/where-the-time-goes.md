@@ -4,7 +4,10 @@
 `record-sale` needs about 330 cores for its proxies alone, so 32 cannot play it. The last runs on 400 proxies, of d5a93777, said how long checkouts took, but not on what.
 
 **On 400 real proxies, which stages make up a typical checkout and the slowest 1%, and what are the proxies doing meanwhile?**
-One run answers that before the holder and the client path are rebuilt, and one more afterwards. The fleet is the smallest that [the lab's rule](../../lab/README.md#over-many-machines) allows.
+One run answers that before the holder and the client path are rebuilt, and one more afterwards.
+**Where does it break when pushed?** The second fleet also plays [the sale doubled](../../lab/plans/doubled-sale.json), with guest calls on. That asks 36,000 writes a second of one holder, and on 32 cores the other proxies fill first.
+
+The fleet is the smallest that [the lab's rule](../../lab/README.md#over-many-machines) allows.
 
 ## At 96c9bee0, before that work
 One run, with 400 proxies in 40 regions on 160 rented machines of six or eight cores, and 93 more for the load and its 300,000 watchers. It had TLS, shoppers' JWTs, fsync and the world's delays, and cost 171 core-hours.
