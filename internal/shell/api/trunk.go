@@ -173,9 +173,10 @@ func (t *trunk) Grant() *h2.Stream {
 	}
 	for len(t.idle) > 0 {
 		c := t.idle[len(t.idle)-1]
-		if t.idle = t.idle[:len(t.idle)-1]; c.conn.BeginRequest() {
+		if t.idle = t.idle[:len(t.idle)-1]; !c.conn.IsEnding() && c.conn.BeginRequest() {
 			return &c.stream
 		}
+		t.server.conns.Close(&c.conn.Connection) // whoever has closed its socket has left that to its owner
 	}
 	if c := newCircuit(t); t.server.conns.Admit(&c.conn.Connection) && c.conn.BeginRequest() {
 		return &c.stream

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -147,15 +149,45 @@ func TestATrunksRequestsWaitAtTheGateEachByItself(t *testing.T) {
 	h.server.gate.Fill()
 	answers := make([]func() (reply, error), 20)
 	for i := range answers {
-		answers[i] = trunk.sendAside(t.Context(), fmt.Sprint("PUT /v1/objects/k", i), "1", "Fletch-No-Resend: x", fmt.Sprintf("Fletch-Timeout: %ds", 60-2*i))
+		answers[i] = trunk.sendAside(t.Context(), fmt.Sprint("PUT /v1/objects/k", i), "1", "Fletch-No-Resend: x", "Fletch-Timeout: 60s")
 		eventually(t, "it waits", func() bool { return h.server.gate.Waiting() == i+1 })
 	}
-	for i := len(answers) - 1; i >= 0; i-- {
+	for i, answer := range answers {
 		h.server.gate.TellFirst([]admit.Task{admit.Start, admit.Refuse}[i%2])
-		r, err := answers[i]()
+		r, err := answer()
 		must(t, err)
 		h.expect(r, []int{200, 429}[i%2], []string{fmt.Sprintf(`"k%d"`, i), `"outcome":"refused"`}[i%2])
 	}
+}
+
+func TestATrunkLosesOnlyTheAnswerThatItWasSlowToTake(t *testing.T) {
+	h := start(t, Config{Limits: Limits{AnswerBytes: 300_000, Park: time.Hour}})
+	h.send("PUT /v1/objects/large", `"`+strings.Repeat("x", 200_000)+`"`)
+	w := h.dial(t).say(h2.Preface)
+	framer := http2.NewFramer(w, w.reader)
+	must(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1000}))
+	get := func(id uint32, key string) {
+		var block []byte
+		for _, field := range [][2]string{{":method", "GET"}, {":path", "/v1/objects/" + key}, {":authority", "x"}, {"authorization", "Bearer " + adminSecret}} {
+			block = h2.AppendField(block, []byte(field[0]), []byte(field[1]))
+		}
+		must(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true, EndStream: true}))
+	}
+	expect := func(id uint32, kind http2.FrameType) {
+		frame, err := framer.ReadFrame()
+		for err == nil && (frame.Header().StreamID != id || frame.Header().Type == http2.FrameHeaders) {
+			frame, err = framer.ReadFrame()
+		}
+		if must(t, err); frame.Header().Type != kind {
+			t.Fatalf("got %v, and not %v", frame, kind)
+		}
+	}
+	get(1, "large")
+	expect(1, http2.FrameData)
+	eventually(t, "another took its room", func() bool { return h.send("GET /v1/objects/large", "").StatusCode == http.StatusOK })
+	expect(1, http2.FrameRSTStream)
+	get(3, "small")
+	expect(3, http2.FrameData)
 }
 
 func TestARequestThatIsResetAtTheGateNeverStarts(t *testing.T) {
@@ -164,7 +196,7 @@ func TestARequestThatIsResetAtTheGateNeverStarts(t *testing.T) {
 	trunk.send("GET /v1/objects/a", "")
 	h.server.gate.Fill()
 	ctx, cancel := context.WithCancel(t.Context())
-	answer := trunk.sendAside(ctx, "PUT /v1/objects/a", "1")
+	answer := trunk.sendAside(ctx, "PUT /v1/objects/a", "1", "Fletch-Timeout: 60s")
 	eventually(t, "it waits", func() bool { return h.server.gate.Waiting() == 1 })
 	cancel()
 	_, _ = answer()
