@@ -24,7 +24,7 @@ func (w *workers) Start(count int, work func(procedure.Clock)) {
 		used += processor.charge(inProcedures, clockReadingCost)
 		return used
 	})
-	w.doneAt = processor.loop + workerWake + used/time.Duration(count)
+	w.doneAt = processor.loop + helperWake + used/time.Duration(count)
 }
 
 // join has the core wait for what is left of the last batch.

@@ -19,7 +19,7 @@ def add(objects, args):
     objects[0].value += 1
 `
 
-// A holder with a backlog runs its calls in batches, and one that is costly is stopped there. That is not its outcome.
+// A holder with a backlog has its calls run ahead, and one that is costly is stopped there. That is not its outcome.
 func TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns(t *testing.T) {
 	t.Parallel()
 	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 10, Effort: 500 * time.Microsecond})
@@ -55,9 +55,9 @@ func TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns(t *testing.T) {
 		held.Deliver(s) // all at once
 		s.Finish(calls...)
 		s.Expect(holder.Name, key, strconv.Itoa(each))
-		ranAhead += holder.Core().Stats().Batched
+		ranAhead += holder.Core().Stats().Speculated
 	}
 	if ranAhead == 0 {
-		t.Error("no call ran in a batch")
+		t.Error("no call was run ahead")
 	}
 }

@@ -19,7 +19,7 @@ def expire(objects, args, ctx):
     objects[1].value += 1
 `
 
-// swamped is a block whose holder has many operations on it. They are transactions, so none joins a batch.
+// swamped is a block whose holder has many operations on it. They are transactions, so no helper runs them.
 type swamped struct {
 	*story.Stage
 	block, cart object.Key
@@ -56,11 +56,14 @@ func expiries(l story.Sent[*wire.OpRequest]) bool {
 	return l.To.Name == venue && l.Message.Op.RunsFollowUp()
 }
 
-func TestASwampedHolderRunsAnExpiry(t *testing.T) {
+func TestASwampedHoldersHelperRunsAnExpiry(t *testing.T) {
 	runSwamped(t, func(s *swamped) {
 		s.hold()
 		s.Advance(2 * time.Second)
 		s.Expect(shopper, s.block, "1")
+		if helped := s.Machine(venue).Core().Stats().Speculated; helped != 1 {
+			t.Errorf("the helper has run %d calls", helped)
+		}
 	})
 }
 
@@ -156,7 +159,7 @@ func TestACopyWaitsAtHomeForACartThatVisitsASale(t *testing.T) {
 	})
 }
 
-func TestACallWhoseCartCameLateSharesARoundWithANewOne(t *testing.T) {
+func TestASwampedHoldersHelperRunsACallWhoseCartCameLate(t *testing.T) {
 	runSwamped(t, func(s *swamped) {
 		other := s.Create(shopper)
 		parcels := story.Intercept(s.Stage, func(l story.Sent[*wire.Parcel]) bool { return l.To.Name == venue })
@@ -174,8 +177,8 @@ func TestACallWhoseCartCameLateSharesARoundWithANewOne(t *testing.T) {
 		s.Machine(venue).Resume()
 		s.Advance(time.Second)
 		s.Expect(shopper, s.block, "2")
-		if !late.Answered {
-			t.Error("the call whose cart came late has no answer")
+		if helped := s.Machine(venue).Core().Stats().Speculated; helped != 2 || !late.Answered {
+			t.Errorf("the helper has run %d calls; answered: %t", helped, late.Answered)
 		}
 	})
 }
@@ -217,39 +220,6 @@ func TestATimerThatOnlyASwampedShelfCanStartIsPrompt(t *testing.T) {
 		}
 		if late := s.Now() - due; late > 5*time.Second {
 			t.Errorf("it runs %v late", late)
-		}
-	})
-}
-
-// inOneRound has the holder get some calls at once, from two proxies in turn.
-func (s *swamped) inOneRound(ops ...*object.Operation) (calls []*story.Pending) {
-	requests := story.Intercept(s.Stage, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == venue && l.Message.Op.Call != nil })
-	for i, op := range ops {
-		calls = append(calls, s.Submit([]string{"osaka-1", "osaka-3"}[i%2], op))
-		s.Await("the request", func() bool { return len(requests.Seen) > i })
-	}
-	requests.End()
-	s.Machine(venue).Pause()
-	requests.Deliver(s.Stage)
-	s.Advance(time.Millisecond)
-	s.Machine(venue).Resume()
-	s.Finish(calls...)
-	return calls
-}
-
-// The batch runs both copies, so the call after them has read a value that never came to be.
-func TestACallThatFollowsACopyInItsBatchRunsAgain(t *testing.T) {
-	runSwamped(t, func(s *swamped) {
-		s.Deploy("osaka-1", "m", "def add(objects, n):\n    objects[0].value += n\n    return objects[0].value")
-		add := func(n string) *object.Operation { return s.Call("m", "add", []object.Key{s.block}, nil, []byte(n)) }
-		copied := add("1")
-		calls := s.inOneRound(copied, copied, add("10"))
-		if got := string(calls[2].Outcome.Result); got != "11" {
-			t.Errorf("the last call gave %s", got)
-		}
-		s.Expect(shopper, s.block, "11")
-		if stats := s.Machine(venue).Core().Stats(); stats.Batched != 1 || stats.RunAgain != 1 {
-			t.Errorf("%d calls ran in a batch, and %d ran again", stats.Batched, stats.RunAgain)
 		}
 	})
 }

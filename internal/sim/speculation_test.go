@@ -10,15 +10,15 @@ import (
 	"time"
 )
 
-var batchSeeds = flag.Uint64("batches.seeds", 8, "how many seeds TestBatchesCostOnlyTime runs")
+var speculationSeeds = flag.Uint64("speculation.seeds", 8, "how many seeds TestSpeculationCostsOnlyTime runs")
 
-func TestBatchesCostOnlyTime(t *testing.T) {
+func TestSpeculationCostsOnlyTime(t *testing.T) {
 	if testing.Short() {
 		t.Skip("make test-all runs this")
 	}
 	t.Parallel()
 	hits, misses := 0, 0
-	for seed := range *batchSeeds {
+	for seed := range *speculationSeeds {
 		plan := small(seed)
 		plan.Load.Floods = 3
 		plan.Effort = 500 * time.Microsecond
@@ -26,10 +26,10 @@ func TestBatchesCostOnlyTime(t *testing.T) {
 		if result.Err != nil {
 			t.Errorf("seed %d: %v", seed, result.Err)
 		}
-		hits += result.Batched
-		misses += result.RunAgain
+		hits += result.Speculated
+		misses += result.Misguessed
 	}
-	t.Logf("%d calls ran in batches, and %d had to run again", hits, misses)
+	t.Logf("%d calls had been run ahead, and %d guesses were wrong", hits, misses)
 	if hits == 0 || misses == 0 {
 		t.Error("both should have happened")
 	}
