@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halden-market/fletch/examples/shop"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 )
@@ -78,12 +79,12 @@ func members(count int, format string) string {
 
 func BenchmarkStorefront(b *testing.B) {
 	const account, section = "show/1/account/ann", "show/1/section/stalls"
-	shop := newBench(b, "storefront", read(b, "examples/storefront/storefront.star"), map[object.Key]string{
+	store := newBench(b, "storefront", read(b, "examples/storefront/storefront.star"), map[object.Key]string{
 		account: `{"shopper":"ann","place":7,"admitted":true,"holds":{},"orders":[]}`,
 		section: `{"price":4500,"hold_seconds":60,"rows":{"A":20,"B":20,"C":20,"D":20},"taken":{` + members(20, `"A%d":"sold"`) + `}}`,
 	})
-	shop.time("hold", `{"seat":"C7"}`, account, section)
-	shop.time("checkout", "", account)
+	store.time("hold", `{"seat":"C7"}`, account, section)
+	store.time("checkout", "", account)
 }
 
 func BenchmarkTutorial(b *testing.B) {
@@ -92,11 +93,11 @@ func BenchmarkTutorial(b *testing.B) {
 	for _, part := range regexp.MustCompile("(?s)```python\n# tickets.star\n(.*?)```").FindAllStringSubmatch(read(b, "docs/tutorial.md"), -1) {
 		source.WriteString(part[1])
 	}
-	shop := newBench(b, "tickets", source.String(), map[object.Key]string{
+	store := newBench(b, "tickets", source.String(), map[object.Key]string{
 		account: "", "order/ann/1": "", block: `{"price":4500,"seats":["free"` + strings.Repeat(`,"free"`, 199) + `]}`,
 	})
-	shop.time("hold", `{"seat":7}`, account, block)
-	shop.time("checkout", "", account)
+	store.time("hold", `{"seat":7}`, account, block)
+	store.time("checkout", "", account)
 }
 
 func BenchmarkOneChange(b *testing.B) {
@@ -107,4 +108,14 @@ func BenchmarkOneChange(b *testing.B) {
 			newBench(b, "m", source, map[object.Key]string{"k": value}).time("change", `"seat-3"`, "k")
 		})
 	}
+}
+
+// The shop's own benchmark has the plain shop. This is the one that the lab plays.
+func BenchmarkTimedShop(b *testing.B) {
+	const cart, block, counter, prices = "cart/1@osaka", "event/1/block/1@osaka", "event/1/counter@osaka", "event/1/prices@osaka"
+	store := newBench(b, shop.Module, shop.Source, map[object.Key]string{
+		cart: string(shop.NewCart()), block: string(shop.NewBlock(1, 1, 5_000_000)), counter: string(shop.NewCounter(1)), prices: string(shop.NewPrices(1)),
+	})
+	store.time(shop.Hold, `{"seats":2,"seconds":20}`, cart, block)
+	store.time(shop.Checkout, "", cart, block, counter, prices)
 }

@@ -43,7 +43,6 @@ type shortcut struct {
 	// These are of the call under way.
 	held      [object.MaxKeys]held
 	id        value                    // ctx.id, once it has been asked for
-	stack     []value                  // the elements of unfinished nodes
 	originals map[starlark.Value]value // of the lists and dicts that have crossed the bridge
 	result    value                    // of the latest return statement
 	cause     error                    // why the call has stopped
@@ -149,12 +148,12 @@ func (s *shortcut) forget() {
 	if s.spare() > largeHeap+s.constants.text+8*s.constants.cells+32*s.constants.nodes { // appending leaves some room beyond the constants
 		largeHeaps.Put(s.trade(new(heap)))
 	}
-	if len(s.originals) > 8 || cap(s.stack) > largeHeap/8 {
-		s.originals, s.stack = map[starlark.Value]value{}, nil
+	if len(s.originals) > 8 { // it would stay large, and slow to clear
+		s.originals = map[starlark.Value]value{}
 	}
 	clear(s.originals)
 	clear(s.held[:])
-	s.ownHeap, s.id, s.stack = nil, stopped, s.stack[:0]
+	s.ownHeap, s.id = nil, stopped
 }
 
 func (s *shortcut) enter(r *routine, arguments []value) (result value) {

@@ -91,6 +91,7 @@ type heap struct {
 	nodes   []node  // the first is never used
 	buckets []int32 // of the indexes of dicts. Each has 1 + the number of an entry, or 0
 	foreign []starlark.Value
+	stack   []value // the elements of unfinished nodes
 }
 
 // node is a list, a tuple or a dict. A dict's cells have its keys and values in turn, in the order of their insertion.
@@ -207,7 +208,7 @@ func (h *heap) extent() extent {
 
 func (h *heap) shrink(to extent) {
 	clear(h.foreign[to.foreign:])
-	*h = heap{h.text[:to.text], h.cells[:to.cells], h.nodes[:to.nodes], h.buckets[:to.buckets], h.foreign[:to.foreign]}
+	*h = heap{h.text[:to.text], h.cells[:to.cells], h.nodes[:to.nodes], h.buckets[:to.buckets], h.foreign[:to.foreign], h.stack[:0]}
 }
 
 // copy makes a heap the same as another, in its own memory.
@@ -215,13 +216,13 @@ func (h *heap) copy(of *heap) {
 	h.shrink(extent{})
 	*h = heap{
 		append(h.text, of.text...), append(h.cells, of.cells...), append(h.nodes, of.nodes...),
-		append(h.buckets, of.buckets...), append(h.foreign, of.foreign...),
+		append(h.buckets, of.buckets...), append(h.foreign, of.foreign...), append(h.stack, of.stack...),
 	}
 }
 
 // spare is the bytes that a heap has room for beyond those in use.
 func (h *heap) spare() int {
-	return cap(h.text) - len(h.text) + 8*(cap(h.cells)-len(h.cells)) + 32*(cap(h.nodes)-len(h.nodes)) +
+	return cap(h.text) - len(h.text) + 8*(cap(h.cells)-len(h.cells)+cap(h.stack)) + 32*(cap(h.nodes)-len(h.nodes)) +
 		4*(cap(h.buckets)-len(h.buckets)) + 16*(cap(h.foreign)-len(h.foreign))
 }
 
