@@ -43,7 +43,7 @@ func isLong(t *testing.T) {
 // recoverFrom has five proxies, which are nine tenths busy, meet some faults. Ten seconds later they must be prompt again.
 func recoverFrom(t *testing.T, seconds int, faults string) {
 	const load = `"rate": 1700, "remote": 0.1, "mix": {"read_block": 5, "edit_cart": 2, "hold_seats": 1, "checkout": 2}`
-	last := playPhases(t, Config{Slowdown: 15, Cores: 1}, 50, 1,
+	last := playPhases(t, Config{Slowdown: 15.6, Cores: 1}, 50, 1,
 		fmt.Sprintf(`"seconds": %d, "faults": [%s], %s`, seconds, faults, load), `"seconds": 10, `+load, `"seconds": 3, `+load)[2]
 	if last.Over1sShare > 0.05 {
 		t.Errorf("%.0f%% of the operations still wait over a second, and %.0f a second are answered", 100*last.Over1sShare, float64(last.AnsweredPerS))
@@ -71,7 +71,7 @@ func TestARushOnOneBlockLeavesNoBacklog(t *testing.T) {
 			if isLong(t); placement == atlas.Pull && knownbug.Fails(t, 1905, `wait over a second`) {
 				return
 			}
-			config := Config{Slowdown: 15, Settings: atlas.DefaultSettings()}
+			config := Config{Slowdown: 16.5, Settings: atlas.DefaultSettings()}
 			config.Settings.Placement = placement
 			rush := playPhases(t, config, 50, 1, `"seconds": 4, "sales": [{"rate": 700, "blocks": 1, "mix": {"hold_seats": 1, "checkout": 1}}]`)[0]
 			if rush.Over1sShare > 0.05 {
@@ -86,7 +86,7 @@ func TestTooManyBasketsOfDistantEventsLeaveTheThroughputAsItWas(t *testing.T) {
 	const baskets = `"remote": 0.8, "cross_event": 0.5, "checkout_blocks": [2, 2], "mix": {"checkout": 1}`
 	const few, tooMany = `"seconds": 2, "rate": 100, ` + baskets, `"seconds": 3, "rate": 600, ` + baskets
 	const farTooMany = `"seconds": 3, "rate": 1200, ` + baskets
-	phases := playPhases(t, Config{Slowdown: 25}, 20, 2, few, tooMany, tooMany, farTooMany, farTooMany)
+	phases := playPhases(t, Config{Slowdown: 26}, 20, 2, few, tooMany, tooMany, farTooMany, farTooMany)
 	for _, i := range []int{2, 4} {
 		if before, then := phases[i-2].AnsweredPerS, phases[i].AnsweredPerS; then < 0.9*before {
 			t.Errorf("answers fall from %.0f a second to %.0f", float64(before), float64(then))

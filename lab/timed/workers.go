@@ -18,16 +18,15 @@ func (w *workers) Elapsed() time.Duration { return 0 }
 
 func (w *workers) Start(count int, work func(procedure.Clock)) {
 	processor := &w.process.processor
-	w.join()
 	var used time.Duration
 	work(func() time.Duration {
 		used += processor.charge(inProcedures, clockReadingCost)
 		return used
 	})
-	w.doneAt = processor.loop + helperWake + used/time.Duration(count)
+	w.doneAt = max(w.doneAt, processor.loop+helperWake) + used/time.Duration(count)
 }
 
-// join has the core wait for what is left of the last batch.
+// join has the core wait for what is left of the round's batches. Most of its own work for a call is charged with the entry, so this comes last.
 func (w *workers) join() {
 	processor := &w.process.processor
 	if wait := w.doneAt - processor.loop; wait > 0 {
