@@ -388,7 +388,7 @@ func TestTheCounterIsNotAheadOfItsFileAfterAWriteError(t *testing.T) {
 			t.Fatal("the write succeeds")
 		}
 		_ = d.Close() // it has failed
-		w, left, err := openWitness(mem.CrashClone(vfs.CrashCloneCfg{}), "/data")
+		w, left, err := openWitness(mem.CrashClone(vfs.CrashCloneCfg{}), "/data", unclaimed)
 		check(t, err)
 		if check(t, w.Close()); d.Counter() != left.record {
 			t.Errorf("the counter is %d, and its file has %d", d.Counter(), left.record)
