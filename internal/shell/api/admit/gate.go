@@ -19,6 +19,8 @@ const (
 	sliceStep, leastSlice = Slice / 16, Slice / 4
 	// choreShare is the part of all time that chores may take while requests wait to start.
 	choreShare = 0.15
+	// A proxy that gets only a part of a core has no smaller crowd. Its chores get choreCores, if that is more, up to mostChoreShare.
+	choreCores, mostChoreShare = 0.1, 0.5
 	// GatePatience is the longest that a request waits to start. It leaves time for an answer before its client sends a copy.
 	GatePatience = admission.Patience / 2
 	// mostCredit is what the chores can save up. They thus get their share even if a poll lasts as long as anybody may wait.
@@ -73,6 +75,7 @@ type Gate[T any] struct {
 	ranOutAt   time.Duration // when a step first found the slice used up, or 0
 	credit     time.Duration // of the chores' share
 	creditedAt time.Duration
+	ration     float64 // see Core
 	open       bool
 	beside     time.Duration // 1 while the poll has a processor of its own: so many further slices run
 
@@ -123,7 +126,7 @@ func (g *Gate[T]) Add(task Task, visitor T, now time.Duration) {
 
 // Next is the step to take now, if there is any. Charge must follow.
 func (g *Gate[T]) Next(now time.Duration) (step Step[T], found bool) {
-	g.credit = min(g.credit+time.Duration(choreShare*float64(now-g.creditedAt)), mostCredit)
+	g.credit = min(g.credit+time.Duration(g.choreShare()*float64(now-g.creditedAt)), mostCredit)
 	g.creditedAt = now
 	g.expire(now)
 	if g.credit > 0 {
@@ -171,6 +174,14 @@ func (g *Gate[T]) Polled(now time.Duration) {
 		g.cut = max(g.cut-sliceStep, 0)
 	}
 	g.used, g.ranOutAt = 0, 0
+}
+
+// choreShare is larger on cores that others share. Whoever stayed unread there would dial again and send copies, at a greater cost than her refusal.
+func (g *Gate[T]) choreShare() float64 {
+	if g.ration == 0 {
+		return choreShare
+	}
+	return min(max(choreCores/g.ration, choreShare), mostChoreShare)
 }
 
 func (g *Gate[T]) slice() time.Duration { return Slice - g.cut }

@@ -197,6 +197,14 @@ func TestSlicesShrinkWhilePollsAreLongAndThenReturn(t *testing.T) {
 	}
 }
 
+func TestOnASmallPartOfACoreASurgeIsStillRefusedInTime(t *testing.T) {
+	m := newModel(t)
+	m.gate.ration = 0.2
+	if useful, overdue := m.surge(4); useful < 0.5 || overdue > 0 {
+		t.Errorf("it answers %.0f%% of its capacity, and %d refusals are overdue", 100*useful, overdue)
+	}
+}
+
 func TestNewRequestsArePromptSoonAfterASurge(t *testing.T) {
 	m := newModel(t)
 	m.surge(10)

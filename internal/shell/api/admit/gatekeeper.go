@@ -303,6 +303,7 @@ func (k *Gatekeeper) rang() {
 		k.crowdedUntil = k.now() + GatePatience
 	}
 	k.polling, k.pressed = false, false
+	k.gate.ration = k.core.Ration()
 	k.gate.Polled(k.now())
 	k.gate.Overlap(runtimetune.HasSecond() && k.core.Ration() == 0)
 	k.proceed()
