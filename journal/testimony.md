@@ -22,9 +22,11 @@ A term that is over takes nothing more, so its leader need promise nothing, and 
 
 The leader cannot know which of its takes have committed. It need not: the giver makes each of those gives again, into its outbox. That is the state in which it would be if it had lost none.
 
-`spec/parcels.pml` has that with `DOORS`. It holds with two failovers and an operation (4.7 million states), and with a retirement (5.7 million). It fails without the door, without the new gives, and if any term may testify.
+That argument first missed that a testimony outlives the fence which makes it void ([bug 2590](bugs/bug-2590-a-stale-testimony-makes-a-second-copy.md)). So the giver now hears all its partners before it gives anything again.
+
+`spec/parcels.pml`, which has only one partner, has the rest with `DOORS`. It holds with two failovers and an operation (4.7 million states), and with a retirement (5.7 million). It fails without the door, without the new gives, and if any term may testify.
 The searches with four failovers, and with a backup and an operation, did not end in 500 s on a busy machine.
 
 ## What it costs
 After a partner changes leaders, gives to it are ordinary for one commit. A parcel that meets the wrong term waits for its give, and for a round trip.
-A shelf still waits if [both holders have died](bugs/bug-2504-two-dead-holders.md), or if an object in doubt was only passing through it.
+A shelf still waits if [both holders have died](bugs/bug-2504-two-dead-holders.md), or if an object in doubt was only passing through it, is out as a guest, or is claimed twice.

@@ -116,3 +116,63 @@ func TestAShelfWaitsForAStrandedPartnerWhoseHolderHasDiedToo(t *testing.T) {
 		s.Expect("seoul-3", p.bystander, "0")
 	})
 }
+
+// loseATake leaves osaka-3 with a testimony of a take that never committed, and that a fence has since made void.
+// The giver serves the cart again, and its log still names that door.
+func (p partners) loseATake() {
+	giver := p.Machine("osaka-2")
+	endGiver := p.mute("osaka-2")
+	p.Depose("osaka-3")
+	defer story.Intercept(p.Stage, story.All[*wire.TestimonyRequest]).End()
+	p.Submit("osaka-2", p.checkout())
+	p.Advance(50 * time.Millisecond)
+	giver.Kill()
+	endGiver()
+	restartAfter(p.Stage, 2*time.Second, giver)
+	p.Expect("seoul-3", p.cart, "0")
+	p.Advance(5 * time.Second)
+}
+
+// Bug 2590.
+func TestATestimonyOfALostTakeMakesNoSecondCopy(t *testing.T) {
+	t.Run("beside a partner that is slow", func(t *testing.T) { claimTwice(t, func(partners) {}) })
+	t.Run("beside one that testifies too", func(t *testing.T) {
+		claimTwice(t, func(p partners) {
+			p.After(6*time.Second, p.mute("osaka-1"))
+			p.Advance(3 * time.Second)
+		})
+	})
+}
+
+// claimTwice has the cart, of which osaka-3 has lost a take, go to osaka-1 just before its giver dies.
+func claimTwice(t *testing.T, thereafter func(partners)) {
+	story.Run(t, func(s *story.Stage) {
+		p := makePartners(s)
+		elsewhere := func(key object.Key) *object.Operation {
+			op := s.WriteOp(key, "2")
+			op.Keys = append(op.Keys, s.Create("osaka-1"), s.Create("osaka-1"))
+			return op
+		}
+		p.loseATake()
+		s.Succeeded(s.Do("osaka-2", elsewhere(s.Create("osaka-2")))) // a second partner
+		checkout, giver := elsewhere(p.cart), replica.GroupID(s.Shelf("osaka-2"))
+		endGiver := p.mute("osaka-2")
+		s.Succeeded(s.Do("osaka-2", checkout))
+
+		story.Intercept(s, func(l story.Sent[*replica.Message]) bool { // so that the fences must travel
+			return l.Message.Group == giver && l.From.Region == "osaka"
+		})
+		testimonies := story.Watch(s, story.All[*wire.Testimony])
+		slow := story.Intercept(s, story.All[*wire.Fence])
+		s.Machine("osaka-2").Kill()
+		thereafter(p)
+		endGiver()
+		s.Await("the testimony", testimonies.Any)
+		s.Advance(time.Second)
+		slow.End()
+		s.Advance(10 * time.Second)
+		for _, m := range running(s) {
+			s.Expect(m.Name, p.cart, "2")
+		}
+	})
+}

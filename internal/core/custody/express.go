@@ -105,11 +105,12 @@ func (t *taker) onFence(m *wire.Fence) {
 type fencing struct {
 	wiring
 	waiting        []object.ShelfID // the partners that have not answered yet
+	testified      map[object.ShelfID][]shelf.Took
 	since, askedAt time.Duration
 }
 
 func newFencing(w wiring) fencing {
-	return fencing{wiring: w, since: w.env.Now, waiting: slices.Clone(w.pipeline.Committed.Partners)}
+	return fencing{wiring: w, since: w.env.Now, waiting: slices.Clone(w.pipeline.Committed.Partners), testified: map[object.ShelfID][]shelf.Took{}}
 }
 
 func (f *fencing) done() bool { return len(f.waiting) == 0 }

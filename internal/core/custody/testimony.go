@@ -17,8 +17,11 @@ import (
 //  3. The giver's new leader makes those gives again, with the same numbers and objects. Whether or not a take has
 //     committed, the two logs are then as if no give had been lost.
 //
-// An object that was only passing through is not in the giver's log, and cannot be given again. The leader then waits for its fence,
-// as it does if the door's leader has died or restarted. spec/parcels.pml checks this, with DOORS.
+// A testimony may say too much: a take that it names may have been lost, and the giver may have used the object since.
+// To give that is harmless only if it could be given now. So nothing is given until every partner has answered or testified.
+//
+// An object cannot be given again if it was only passing through, is pinned, or is claimed twice. The leader then waits for its fences,
+// as it does if a door's leader has died or restarted. spec/parcels.pml checks the three steps, with DOORS and one partner.
 
 // testimonyAfter leaves an ordinary failover to the fence, which moves no object in vain.
 const testimonyAfter = 500 * time.Millisecond
@@ -53,31 +56,52 @@ func tookAfter(lane shelf.LaneState, given uint64) []shelf.Took {
 	return slices.DeleteFunc(slices.Clone(lane.Unconfirmed), func(took shelf.Took) bool { return took.Number <= given })
 }
 
-// OnTestimony ends the wait for a partner, if all that it may have taken can be given again.
+// OnTestimony ends the wait once each partner has answered or testified, if all that they may have taken can be given again.
+// Those that testify are asked until then, so no answer is the last.
 func (h *handoff) OnTestimony(m *wire.Testimony) {
-	fence, lane := m.Request.Fence, shelf.Lane{Peer: m.Request.Fence.Taker, Express: true}
-	i := slices.Index(h.fencing.waiting, fence.Taker)
-	if fence.Term != h.pipeline.Term || i < 0 || m.Taken > fence.Given+uint64(len(m.Took)) || !h.holdsAll(m.Took) {
+	f, fence := &h.fencing, m.Request.Fence
+	if fence.Term != h.pipeline.Term || m.Taken > fence.Given+uint64(len(m.Took)) {
 		return
 	}
-	h.fencing.waiting = slices.Delete(h.fencing.waiting, i, i+1)
-	for _, took := range m.Took {
-		give := &shelf.Give{Lane: lane}
-		for _, a := range took.Arrows {
-			give.Objects = append(give.Objects, h.Transfer(a.Key, lane.Peer, false))
-		}
-		h.give(give)
+	f.testified[fence.Taker] = m.Took
+	if !h.canGiveAgain() {
+		return
 	}
+	for _, partner := range f.waiting {
+		for _, took := range f.testified[partner] {
+			give := &shelf.Give{Lane: shelf.Lane{Peer: partner, Express: true}}
+			for _, a := range took.Arrows {
+				give.Objects = append(give.Objects, h.Transfer(a.Key, partner, false))
+			}
+			h.give(give)
+		}
+	}
+	f.waiting = nil
 }
 
-// holdsAll reports whether the objects of some parcels are here as they were just before those.
-func (h *handoff) holdsAll(parcels []shelf.Took) bool {
-	for _, took := range parcels {
-		for _, a := range took.Arrows {
-			if o := h.pipeline.Draft.Objects.Get(a.Key); o == nil || o.Moves != a.Place.Moves-1 {
-				return false
+// canGiveAgain reports whether all awaited partners have testified, and only of objects that are free to go, each to one of them.
+func (h *handoff) canGiveAgain() bool {
+	named := map[object.Key]bool{}
+	for _, partner := range h.fencing.waiting {
+		parcels, testified := h.fencing.testified[partner]
+		if !testified {
+			return false
+		}
+		for _, took := range parcels {
+			for _, a := range took.Arrows {
+				if named[a.Key] || !h.freeToGo(a) {
+					return false
+				}
+				named[a.Key] = true
 			}
 		}
 	}
 	return true
+}
+
+// freeToGo reports whether an object is here as it was just before some move, with no later move known, and no guest call out.
+func (h *handoff) freeToGo(a object.Arrow) bool {
+	draft := h.pipeline.Draft
+	o := draft.Objects.Get(a.Key)
+	return o != nil && o.Moves == a.Place.Moves-1 && draft.Forwards.Get(a.Key).Moves < a.Place.Moves && !h.hooks.Listener.Pinned(a.Key)
 }
