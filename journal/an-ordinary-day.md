@@ -7,6 +7,19 @@ Unless it says otherwise, a figure is of this command on a quiet machine of 32 c
 bin/fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.1 --tls --seconds 0.25
 ```
 
+## Where it stands
+Three runs each, in turn, with `--seconds 0.2`. The newer build also has the other work of these days, such as cheaper procedures. **Every goal is still missed,** the waits narrowly.
+
+| | Goal | 86c36ac3 | 1505b3b5b |
+|---|---|---|---|
+| Checkouts' median, ms | 23 | 65.1, 40.1, 36.5 | 33.9, 23.9, 25.6 |
+| Their p99 | 172 | 262, 204, 199 | 193, 176, 181 |
+| Regional reads' median | 24 | 52.9, 35.6, 33.1 | 30.8, 25.7, 27.1 |
+| µs an operation | 520 | 1,093, 1,059, 1,058 | 929, 815, 902 |
+| Seconds for which the processors waited for the host | | 106, 29, 14 | 110, 1, 93 |
+
+Runs this short include the first check of many shoppers' tokens.
+
 ## Each change by itself
 One run each. A row has the changes of those above it, unless it is indented. Runs differ with what the host steals, so that is shown.
 
