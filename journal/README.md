@@ -227,6 +227,8 @@ These were written after the fact.
 | [an-ordinary-day](an-ordinary-day.md) | what the fixes for old disks cost each operation, what won that back, and why reads take no lease |
 | [the-crew](the-crew.md) | serving requests without a goroutine for each |
 | [the-shortcut](the-shortcut.md) | running procedures without the interpreter |
+| [the-shortcuts-own-values](the-shortcuts-own-values.md) | values that need no allocation, and why hot values are not kept decoded |
+| [batches](batches.md) | running calls in one order on all spare processors, why speculation stays, and the benchmark of one holder |
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
 | [fresh-memory](fresh-memory.md) | why another thread fetches the memory that a busy heap grows into |
 | [two-shelves](two-shelves.md) | why a region's objects stay on all its shelves |

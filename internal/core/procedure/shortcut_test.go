@@ -96,6 +96,7 @@ var drawnValues = []string{
 	`{"n":3,"a":1,"c":2,"a":5,"l":[],"d":{}}`,
 	`{"n":3,"a":1,"c":2,"l":["a","b"],"d":{"a":0,` + numberedKeys(40) + `}}`,
 	`{"n":3,"a":1,"c":2,"l":` + strings.Repeat("[", 70) + strings.Repeat("]", 70) + `,"d":{}}`,
+	`{"n":3,"a":1,"c":2,"l":[1,2],"d":{"a":0},"s":"b","large":{` + numberedKeys(900) + `}}`, // it needs a large heap
 	`7`, `"a"`, `null`, ``,
 }
 

@@ -87,7 +87,7 @@ func inTurn(c Call, slots []Slot, values []object.Value, accepts func(*Call, *ob
 
 func TestABatchGivesTheResultsOfItsCallsInTurn(t *testing.T) {
 	module := compile(t, mixing)
-	accepts := func(_ *Call, effects *object.Effects) bool { return len(effects.Outcome.Result)%5 != 0 }
+	accepts := func(_ *Call, effects *object.Effects) bool { return len(effects.Outcome.Result)%5 != 1 }
 	workers := &goroutines{}
 	defer workers.running.Wait()
 	b := batchOn(workers, accepts)
@@ -177,14 +177,14 @@ func TestTheCoreDoesNotWaitForAWorkerThatIsStuck(t *testing.T) {
 		t.Errorf("the object has version %d after 20 calls", got)
 	}
 	b.Reset() // the worker wakes up amid another batch
+	workers.spare = 0
 	addCalls(b, module, 20, 2)
 	b.Start()
 	close(freed)
-	for range 20 {
-		b.Next()
-	}
 	workers.running.Wait()
-	if first, second := b.Value(0).Version, b.Value(1).Version; first != 10 || second != 10 {
-		t.Errorf("the objects have versions %d and %d after 10 calls each", first, second)
+	for i := range 20 {
+		if got := b.Next().After[0].Version; int(got) != i/2+1 {
+			t.Fatalf("call %d of the next batch has left version %d", i, got)
+		}
 	}
 }
