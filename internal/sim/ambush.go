@@ -79,7 +79,7 @@ func (n *nemesis) ambush() {
 	wanted := n.targets.draw(n.rng)
 	var stop func()
 	stop = n.Watch(func(from, to *Machine, m wire.Message) bool {
-		if n.targetOf(m) != wanted {
+		if n.stopped || n.targetOf(m) != wanted { // undoing an earlier fault may send the message
 			return true
 		}
 		stop()
