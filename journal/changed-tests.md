@@ -801,7 +801,7 @@ These verdicts come from reading the changes, unless they name a run.
 | The two tests of the note's moving date | Their successors are stricter: real proxies must stop, and a case that was the bound must now be a copy. They had no failed write, and so missed [bug 2360](bugs/bug-2360-a-failed-write-makes-a-copy.md) |
 
 ### When versions 1 and 2 went
-[One protocol](one-protocol.md) deleted 20 tests, which its commit lists. These changed, and nobody else has judged them yet.
+[One protocol](one-protocol.md) deleted 20 tests, which its commit lists. These changed.
 
 | Test | Change |
 |---|---|
@@ -813,3 +813,10 @@ These verdicts come from reading the changes, unless they name a run.
 | `TestASaleWithAllotmentsIsLocalUntilItSellsOut` | Its case without second witnesses is gone with version 2 |
 | The audit's `upgrade-raise` | It demands that the version stays until the command, and rises afterwards. It no longer tries features of version 2 before the rise |
 | The audit's `joins-after-recovery` and `joins-during-recovery` | They note the voters once those have rested for ten seconds. The checks are the same |
+
+A second reader compared the named tests that changed, and agrees. Of those that went, 14 were read and six were judged by their names. Two demands had no full successor:
+
+| Test | Verdict |
+|---|---|
+| `TestNoShelfIsRecoveredBesideASecondCluster` | Its named twin never has a second cluster. Nothing demanded that `fletch status` then fails and offers no recovery. `TestTheStatusFailsBesideASecondCluster` and `TestNoShelfsRecoveryIsAdvisedBesideASecondCluster` now do, though not on real proxies |
+| `TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk` | **Still weaker.** Its successor checks the roll, and not that the revoked token stays refused |

@@ -19,3 +19,8 @@ func TestTheStatusNamesAShelfThatLacksRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStatusFailsBesideASecondCluster(t *testing.T) {
+	onlyReads(t, map[string]any{"/v1/status": client.Status{Complete: true, Outages: []client.Outage{{Cause: "second_cluster"}}}})
+	expectRun(t, "", []string{"status"}, 1, "OUTAGE (second_cluster)", "a second cluster runs")
+}
