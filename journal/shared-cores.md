@@ -46,18 +46,21 @@ So the first two are both needed. **The third and fourth have no gain of their o
 They are kept for the trace and for their tests: without the yield, 200 jobs of 200 pass a waiting goroutine.
 
 ## The whole day
-`busy-day` with its faults, at 8,800 a second in the rush and 2,800 around it. A cell has the answers in three seconds of a phase, five apart.
+`busy-day` with its faults, at 8,800 a second in the rush and 2,800 around it. A cell has the answers in single seconds of a phase, five apart.
 
 | | After the faults, at 8,800 | The last phase |
 |---|---|---|
 | b29fabfe's parent, which has the lab's alarms | 532; 278; 653 | 1,306; 2,301 |
+| the same again | 1,816; 1,531; 2,587 | 2,981; 3,872 |
 | b29fabfe: the first four | 1,128; 854; 403 | 783; 6,099 |
 | the same again | 1,235; 0 | 86; 1,909 |
-| all five | 5,378; 5,003; 6,336 | 7,356; 4,980 |
+| 64aafc71: all five | 5,378; 5,003; 6,336 | 7,356; 4,980 |
 | the same again | 4,630; 5,819; 6,349 | 8,066; 5,387 |
+| and again | 8,166; 8,478; 10,629 | 3,973; 3,384 |
 
-Only the second run had its history checked, and that held. While one region of the five is slow and another is cut off, all fall to between 160 and 1,300.
-The backlog is far more than the last phase can serve, so many of its operations are never answered.
+The first and fourth runs may have met a shortage of memory on the machine. The third and the last had their histories checked, and those held.
+The last answered 79% of the rush before the faults, 66% during them and 92% after them. Its last phase was normal, and its only elections came with the faults. The third answered 75, 38 and 40%.
+While one region of the five is slow and another is cut off, every run falls to between 10 and 2,300. Forty proxies on 16 cores were not run.
 
 **Later turns cost answers.** On the timed simulator, five proxies with a core each met twice their capacity for 8 s:
 
