@@ -46,7 +46,7 @@ It ends with 0 only if every call has succeeded. Otherwise that is 1 if it has s
 	flags.StringVar(&job.File, "progress-file", "", "the job's `file` (default: one in this folder, named after the procedure and the prefix)")
 	addPaceFlags(cmd, &job.Limits)
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, words []string) (err error) {
-		job.Cluster, job.Scope, job.Procedure = c, bulk.Scope(words[0]), words[1]
+		job.Cluster, job.Scope, job.Procedure = c, bulk.ParseScope(words[0]), words[1]
 		if job.Args, err = readJSON(cmd, *args); err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ It ends with 0 only if every call has succeeded. Otherwise that is 1 if it has s
 		if !strings.Contains(job.Procedure, ".") || job.MaxFailures < 0 {
 			return errors.New("a procedure is named like MODULE.FUNCTION, and --max-failures is not negative")
 		}
-		job.File = cmp.Or(job.File, url.QueryEscape(job.Procedure+"-"+strings.ReplaceAll(words[0], "/", "_"))+".progress")
+		job.File = cmp.Or(job.File, url.QueryEscape(job.Procedure+"-"+strings.ReplaceAll(string(job.Scope), "/", "_"))+".progress")
 		return runEach(ctx, job, out)
 	})
 	return cmd
@@ -80,6 +80,9 @@ func runEach(ctx context.Context, job *each.Job, out *printer) error {
 	progress := watchJob(ctx, out, "calling", job.Cluster, job.Scope, job.DryRun)
 	job.Progress = progress.show
 	job.Report = func(key string, what each.Outcome, detail string) { progress.report(key, string(what), detail) }
+	job.Begins = func() {
+		fmt.Fprintf(out.cmd.ErrOrStderr(), "This is a new job, so it calls every key. To go on with it, a command needs its file, %s\n", job.File)
+	}
 	n, err := job.Run(ctx)
 	progress.end()
 	if err != nil && n == (each.Counts{}) {
@@ -114,7 +117,7 @@ func verdictOfEach(job *each.Job, n each.Counts, err error) error {
 		return exit{4, hinted(fmt.Errorf("%d calls have failed, with no effect; %s", n.Failed, where), "the same command tries those again")}
 	case n.Rejected > 0:
 		return exit{2, fmt.Errorf("%d calls were rejected; %s", n.Rejected, where)}
-	case n.Total() == 0 && !job.DryRun:
+	case n.Total() == 0 && !job.HasKeys():
 		return job.Scope.Nothing("the cluster")
 	}
 	return nil

@@ -97,14 +97,13 @@ func eraseWithRows(ctx context.Context, c *client.Client, place archive.Place, c
 		return &erased{}, fmt.Errorf("nothing is erased: %w", err)
 	}
 	defer job.Close()
-	before, err := job.Erase(ctx, keys)
-	if err != nil {
-		return &erased{Rows: before}, err
-	}
-	done, failed := eraseAll(ctx, c, calls, keys)
-	after, err := job.Erase(ctx, keys)
-	done.Rows = slices.Compact(slices.Sorted(slices.Values(append(before, after...))))
-	return done, cmp.Or(failed, err)
+	done := &erased{}
+	rows, err := job.Erase(ctx, keys, func() (err error) {
+		done, err = eraseAll(ctx, c, calls, keys)
+		return err
+	})
+	done.Rows = rows
+	return done, err
 }
 
 // refuseMarkers keeps an erasure from passing for whole while the value is in some archive.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -203,4 +204,42 @@ func TestAnErasureReachesTheArchive(t *testing.T) {
 	a.put(orderKey(0), "2")
 	a.types("archive "+orderKey(0)+a.to, 0, "1 moved")
 	a.expectRow(orderKey(0), "archived 2")
+}
+
+// A trigger leaves the row of `archive --delete` and a killed `unarchive`, had they run just after the erasure's first step.
+func TestAnErasureFailsIfItsValueIsArchivedAndBroughtBackMeanwhile(t *testing.T) {
+	t.Parallel()
+	a := newArchivist(t, 1, 0)
+	a.types("archive order/7/ --delete"+a.to, 0, "1 moved")
+	a.sql(`CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		NEW = OLD; NEW.state = 'returning'; NEW.version = 0; NEW.op = TG_ARGV[0]; RETURN NEW; END $$`, "")
+	a.sql(fmt.Sprintf(`CREATE TRIGGER once BEFORE UPDATE ON old FOR EACH ROW WHEN (OLD.state = 'archived') EXECUTE FUNCTION meddle('%s')`, a.api.NewID()), "")
+	erase := "erase " + orderKey(0) + " --table old --archive " + a.db.url
+	a.types(erase, 1, "erase it again")
+	a.types(erase, 0, "is deleted")
+	a.types("get "+orderKey(0), 1, "")
+	a.expectRow(orderKey(0), "erased ")
+}
+
+func TestASlowArchiveSeesAFollowUpThatIsMadeWhileItRuns(t *testing.T) {
+	t.Parallel()
+	a := newArchivist(t, 7, 0)
+	a.types("archive "+orderKey(0)+a.to, 0, "1 moved")
+	conn, err := pgx.Connect(within(t), a.db.url)
+	check(t, err)
+	_, err = conn.Exec(within(t), `BEGIN; LOCK old IN SHARE MODE`)
+	check(t, err)
+	job, output := a.begins(within(t), "archive order/7/ --delete --rate 1 --parallel 1"+a.to)
+	eventually(t, func() error {
+		if waiting, _ := a.db.query(within(t), `SELECT 'yes' FROM pg_locks WHERE NOT granted`); waiting == "" {
+			return errors.New("the job has not come to its first key")
+		}
+		return nil
+	})
+	a.types(`call orders.remind -w clerk --args "`+orderKey(6)+`"`, 0, "")
+	check(t, conn.Close(within(t)))
+	if _ = job.Wait(); !strings.Contains(output.String(), orderKey(6)+": left: a follow-up needs it") {
+		t.Errorf("%v: %s", job.ProcessState, output)
+	}
+	expect(t, a.api, orderKey(6), `{"paid":0}`)
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -138,6 +139,8 @@ func TestAnInterruptedJobLeavesNoCallInDoubtAndStopsAtADeploy(t *testing.T) {
 	}
 	stop(1, func(job *exec.Cmd) {
 		operator.types(command, 1, "another job is using")
+		check(t, os.Symlink(file, file+"-link"))
+		operator.types(command+"-link", 1, "another job is using")
 		check(t, job.Process.Signal(os.Interrupt))
 	}, "the same command goes on")
 	text, err := os.ReadFile(file)
@@ -193,6 +196,7 @@ func TestAJobSaysWhatHasBecomeOfEachKey(t *testing.T) {
 
 	operator.types(command+" --dry-run", 4, "dry run: 3 succeeded, 1 rejected, 2 failed")
 	operator.types(command+" --dry-run", 4, "dry run: order/7/used: rejected: the ticket was used")
+	operator.types("each order/7 orders.refund --dry-run"+file, 1, "A prefix ends in / or *")
 	operator.types("each order/7/ orders.refnud"+file, 1, "the module has")
 	if written, _ := os.ReadDir(dir); len(written) > 0 {
 		t.Errorf("%v is written", written)
@@ -205,6 +209,8 @@ func TestAJobSaysWhatHasBecomeOfEachKey(t *testing.T) {
 	operator.types(`put order/7/odd {"paid":30}`, 0, "")
 	operator.types("delete order/7/odder", 0, "")
 	operator.types(command+" --json", 2, `{"succeeded":4,"rejected":1,"gone":1,"failed":0`)
+	operator.types("each order/7/* orders.refund"+file, 2, "4 succeeded")
+	operator.types(command+" --dry-run", 0, "dry run: 0 succeeded")
 	expect(t, api, orderKey(0), `{"paid":-30}`)
 	expect(t, api, "order/70/1", `{"paid":0}`)
 
@@ -215,6 +221,10 @@ func TestAJobSaysWhatHasBecomeOfEachKey(t *testing.T) {
 
 	notes := writeFile(t, "notes", "keep this")
 	operator.types("each order/7/ orders.pay --progress-file "+notes, 1, "not a file of progress")
+	pipe := filepath.Join(dir, "pipe")
+	check(t, syscall.Mkfifo(pipe, 0o600))
+	operator.types("each order/7/ orders.pay --progress-file "+pipe, 1, "not a file of progress")
+	operator.types("each order/70/ orders.pay"+file+"-elsewhere", 0, "This is a new job")
 	other, _ := shopWithOrders(t, 1, 0)
 	other.operator().types(command, 1, "in another cluster")
 }

@@ -22,7 +22,7 @@ func (j *Job) Unarchive(ctx context.Context) (Counts, error) {
 
 func (j *Job) unarchive(ctx context.Context, key string) (Verdict, error) {
 	r, err := j.settled(ctx, key)
-	if err != nil || r == nil || r.state == erased {
+	if err != nil || !r.hasValue() {
 		return already, err
 	}
 	now, err := j.Engine.Get(ctx, key)
@@ -46,23 +46,39 @@ func (j *Job) unarchive(ctx context.Context, key string) (Verdict, error) {
 	return moved, err
 }
 
-// Erase rids the table of some keys' values, and returns those that had one. Call it before their erasure in the cluster, so that
-// nothing brings a value back, and again afterwards, for a command that had read one there. The rows that stay stop those.
-func (j *Job) Erase(ctx context.Context, keys []string) (had []string, _ error) {
+// Erase rids the table of some keys' values, and returns those that had one. In between it has them erased in the cluster.
+// The table comes first, so that nothing brings a value back, and again afterwards, for a command that had read one in the cluster.
+// The rows that stay stop those.
+func (j *Job) Erase(ctx context.Context, keys []string, inCluster func() error) (had []string, _ error) {
 	for _, key := range keys {
-		var r *row
-		err := errOvertaken
-		for try := 0; errors.Is(err, errOvertaken) && try < rowTries; try++ {
-			if r, err = j.settled(ctx, key); err == nil {
-				err = j.table.swap(ctx, r, &row{key: key, state: erased, op: client.NewID()})
-			}
-		}
-		if err != nil {
-			return had, fmt.Errorf("%s is not erased in the archive: %w", key, err)
-		}
-		if r != nil && r.state != erased {
+		if r, err := j.eraseRow(ctx, key); err != nil {
+			return had, err
+		} else if r.hasValue() {
 			had = append(had, key)
 		}
 	}
-	return had, nil
+	failures := []error{inCluster()}
+	for _, key := range keys {
+		r, err := j.eraseRow(ctx, key)
+		if err != nil {
+			return had, errors.Join(append(failures, err)...)
+		} else if r == nil || r.hasValue() { // its value may have been in the table while the cluster was erased, and have come back
+			failures = append(failures, fmt.Errorf("%s was being moved meanwhile, and the cluster may have its value: erase it again", key))
+		}
+	}
+	return had, errors.Join(failures...)
+}
+
+// eraseRow returns the row that it has replaced.
+func (j *Job) eraseRow(ctx context.Context, key string) (r *row, _ error) {
+	err := errOvertaken
+	for try := 0; errors.Is(err, errOvertaken) && try < rowTries; try++ {
+		if r, err = j.settled(ctx, key); err == nil {
+			err = j.table.swap(ctx, r, &row{key: key, state: erased, op: client.NewID()})
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not erased in the archive: %w", key, err)
+	}
+	return r, nil
 }

@@ -1,14 +1,19 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/cli/bulk"
 )
+
+// secondsPerLook is how long a job with a rate goes by one look for follow-ups.
+const secondsPerLook = 5
 
 // Archive moves values from the cluster to the table.
 func (j *Job) Archive(ctx context.Context) (Counts, error) {
@@ -19,11 +24,13 @@ func (j *Job) Archive(ctx context.Context) (Counts, error) {
 	}
 	err := j.Engine.Run(ctx, func(ctx context.Context, start bulk.Start) error {
 		for batch, err := range j.Engine.Objects(ctx, j.Scope) {
-			if err == nil {
-				err = j.archiveBatch(ctx, batch, start)
-			}
 			if err != nil {
 				return err
+			}
+			for part := range slices.Chunk(batch.Objects, cmp.Or(secondsPerLook*min(j.Engine.Rate, math.MaxInt32), math.MaxInt)) {
+				if err := j.archiveBatch(ctx, part, start); err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -32,15 +39,12 @@ func (j *Job) Archive(ctx context.Context) (Counts, error) {
 }
 
 // archiveBatch looks for follow-ups after the objects were read. One that is made later by a write of its key fails that key's condition.
-func (j *Job) archiveBatch(ctx context.Context, batch client.Page, start bulk.Start) error {
-	if len(batch.Keys) == 0 {
-		return nil
-	}
-	inUse, err := j.namedByFollowUps(ctx, batch.Keys)
+func (j *Job) archiveBatch(ctx context.Context, batch []client.Object, start bulk.Start) error {
+	inUse, err := j.namedByFollowUps(ctx, batch)
 	if err != nil {
 		return fmt.Errorf("looking for follow-ups: %w", err)
 	}
-	for _, o := range batch.Objects {
+	for _, o := range batch {
 		if inUse[o.Key] {
 			j.count(o.Key, needed)
 		} else if err := start(j.task(o.Key, j.archiving(o))); err != nil {
@@ -70,7 +74,7 @@ func (j *Job) archive(ctx context.Context, listed client.Object) (Verdict, error
 	if err != nil {
 		return "", err
 	}
-	hasValue := r != nil && r.state != erased
+	hasValue := r.hasValue()
 	if hasValue && j.isMarker(listed) && !j.Delete {
 		return already, nil
 	}
@@ -127,9 +131,9 @@ func (j *Job) unmark(ctx context.Context, r *row, version uint64) (Verdict, erro
 	return moved, err
 }
 
-// namedByFollowUps picks those of some ascending keys that a call which is pending, or has failed, would read or write.
+// namedByFollowUps picks the keys of those of some ascending objects that a call which is pending, or has failed, would read or write.
 // It lists twice, since a listing misses a call that moves between its questions to two shelves.
-func (j *Job) namedByFollowUps(ctx context.Context, keys []string) (map[string]bool, error) {
+func (j *Job) namedByFollowUps(ctx context.Context, objects []client.Object) (map[string]bool, error) {
 	named := map[string]bool{}
 	for _, state := range []client.FollowUpState{client.Pending, client.Failed, client.Pending, client.Failed} {
 		for page := (client.FollowUpPage{}); ; {
@@ -139,7 +143,7 @@ func (j *Job) namedByFollowUps(ctx context.Context, keys []string) (map[string]b
 			}
 			for _, f := range page.FollowUps {
 				for _, key := range slices.Concat(f.Write, f.Read) {
-					if _, listed := slices.BinarySearch(keys, key); listed {
+					if _, listed := slices.BinarySearchFunc(objects, key, func(o client.Object, key string) int { return cmp.Compare(o.Key, key) }); listed {
 						named[key] = true
 					}
 				}

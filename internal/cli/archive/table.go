@@ -33,6 +33,8 @@ type row struct {
 	marked bool
 }
 
+func (r *row) hasValue() bool { return r != nil && r.state != erased }
+
 func (r *row) unsettled() bool { return r != nil && (r.state == leaving || r.state == returning) }
 
 // table is an archive in PostgreSQL. One more is named after it: T_owner has the cluster's ID and the marker.

@@ -16,6 +16,14 @@ import (
 // one key. So order/7 never stands for the orders of event 70.
 type Scope string
 
+// ParseScope gives each scope one spelling, so that order/7/* goes on with the job of order/7/.
+func ParseScope(text string) Scope {
+	if strings.HasSuffix(text, "/*") {
+		return Scope(strings.TrimSuffix(text, "*"))
+	}
+	return Scope(text)
+}
+
 // Prefix is what all its keys start with.
 func (s Scope) Prefix() string { return strings.TrimSuffix(string(s), "*") }
 

@@ -14,17 +14,22 @@ func Lock(command, path string) (unlock func(), _ error) {
 	if err != nil {
 		return nil, err
 	}
-	err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) || err == nil && !hasItsName(file) {
-		err = fmt.Errorf("another %s is using %s: let that end, or name another --progress-file", command, path)
-	}
-	if err != nil {
+	if err := LockFile(command, path, file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return func() {
 		_ = os.Remove(file.Name()) // one that is left locks nobody out
 		_ = file.Close()
 	}, nil
+}
+
+// LockFile locks an open file, which stands for a file of progress, until it is closed.
+func LockFile(command, path string, file *os.File) error {
+	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) || err == nil && !hasItsName(file) {
+		return fmt.Errorf("another %s is using %s: let that end", command, path)
+	}
+	return err
 }
 
 // hasItsName is false if the lock's last holder has removed the file since it was opened.

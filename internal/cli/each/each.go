@@ -41,6 +41,8 @@ type Job struct {
 	// Report is told of each call of this run that has not succeeded or is repeated, and Progress of how many keys are done. Calls do not overlap.
 	Report   func(key string, what Outcome, detail string)
 	Progress func(done int)
+	// Begins is told if there is no earlier run to go on from.
+	Begins func()
 
 	engine *bulk.Engine
 	ledger *ledger
@@ -54,13 +56,6 @@ var ErrTooManyFailures = errors.New("too many calls have failed")
 
 // Run does what is left of the job. Its counts include those of earlier runs, but in a dry run.
 func (j *Job) Run(ctx context.Context) (Counts, error) {
-	if !j.DryRun {
-		unlock, err := bulk.Lock("job", j.File)
-		if err != nil {
-			return Counts{}, err
-		}
-		defer unlock()
-	}
 	j.engine = bulk.New(j.Cluster, j.Limits)
 	now, module, err := j.lookAtCluster(ctx)
 	if err != nil {
@@ -76,12 +71,18 @@ func (j *Job) Run(ctx context.Context) (Counts, error) {
 	if j.DryRun {
 		return j.rehearse(ctx, module)
 	}
+	if j.ledger.size == 0 {
+		j.Begins()
+	}
 	if _, err := j.ledger.add(line{Job: &now}); err != nil {
 		return Counts{}, err
 	}
 	err = j.whileDeployed(ctx, now.ModuleVersion, j.callAll)
 	return j.ledger.tally(), cmp.Or(err, j.ledger.sync(j.ledger.size))
 }
+
+// HasKeys reports, after Run, whether any run has entered a key in the job's file.
+func (j *Job) HasKeys() bool { return j.ledger.last != "" }
 
 // callAll goes on from the last key, and then passes over all once more, for those that have been made behind it.
 func (j *Job) callAll(ctx context.Context) error {

@@ -2,7 +2,6 @@ package each
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -12,8 +11,14 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+
+	"github.com/halden-market/fletch/internal/cli/bulk"
 )
+
+// firstBytes begin every ledger.
+const firstBytes = `{"job":{`
 
 // line is one of a ledger: a heading, a key that has been listed, the beginning of a call, or its end.
 type line struct {
@@ -72,7 +77,10 @@ func openLedger(path string, write bool) (*ledger, error) {
 		return nil, err
 	}
 	l.file = file
-	if err = l.replay(); err == nil && write {
+	if err = claim(file, write); err == nil {
+		err = l.replay()
+	}
+	if err == nil && write {
 		// A kill may have left lines in memory alone, and a power cut the beginning of one.
 		err = errors.Join(file.Truncate(l.size), file.Sync(), syncFolder(filepath.Dir(path)))
 	}
@@ -80,6 +88,22 @@ func openLedger(path string, write bool) (*ledger, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return l, nil
+}
+
+// claim refuses a file that cannot be a ledger, and one that another run writes, under whatever name.
+func claim(file *os.File, write bool) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	head := make([]byte, len(firstBytes))
+	if n, _ := file.ReadAt(head, 0); !info.Mode().IsRegular() || !strings.HasPrefix(firstBytes, string(head[:n])) {
+		return fmt.Errorf("%s is not a file of progress as this command writes it, so name another", file.Name())
+	}
+	if !write {
+		return nil
+	}
+	return bulk.LockFile("job", file.Name(), file)
 }
 
 func syncFolder(path string) error {
@@ -94,9 +118,6 @@ func (l *ledger) replay() error {
 	reader := bufio.NewReader(l.file)
 	for number := 1; ; number++ {
 		text, err := reader.ReadBytes('\n')
-		if number == 1 && len(text) > 0 && !bytes.HasPrefix(text, []byte(`{"job":{`)) {
-			return fmt.Errorf("%s is not a file of progress as this command writes it, so name another", l.file.Name())
-		}
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
