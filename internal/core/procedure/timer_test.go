@@ -94,7 +94,7 @@ func TestAKeyFunctionPaysForItsDictOfNamedArguments(t *testing.T) {
 	steps := func(parameters string) int {
 		module := mustCompile(t, define(fmt.Sprintf("return max(range(%d), key = lambda %s: x)", items, parameters)))
 		_, cost := runWithin(module, "", func() time.Duration { return 0 }, MaxTime)
-		return int(cost.Steps)
+		return cost.Steps
 	}
 	if plain, named := steps("x"), steps("x, **named"); named < plain+items*stepsPerDict {
 		t.Errorf("it pays %d steps with that dict, and %d without", named, plain)
