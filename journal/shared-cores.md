@@ -70,7 +70,15 @@ While one region of the five is slow and another is cut off, every run falls to 
 | a sixth | 2,032 | 701 | 19,700 | under 1% |
 
 The shrinking slice changed nothing there. At five times the capacity no variant was normal within 20 s.
-Two real runs on one core, of this change and the commit before it, met such different loads from other work that they compare nothing: 74 and 141% served, normal after 13 and 12 s, and all answered.
+
+Three real proxies on one core, with their generator on three others, met `2x`. The machine's speed changed too much for these runs to compare anything. All histories held, and none had an election.
+
+| | Capacity | Served | Admitted checkouts, p99 | Normal after | Never answered |
+|---|---|---|---|---|---|
+| b29fabfe's parent | 7,000, given | 141%; 114% | 0.95 s; 0.97 s | 12 s; 9 s | none |
+| b29fabfe | 7,895, measured | 70% | 1.15 s | over 20 s | 9,762 |
+| b29fabfe | 7,000, given | 74% | 1.05 s | 13 s | none |
+| 64aafc71 | 7,000, given | 196%, so it was no overload | 0.29 s | 0 s | none |
 
 ## What failed
 Six variants then ran side by side on a quiet machine of 32 cores, with four cores each, and before the crew's yield. Each met two surges of 9,400 a second, two of 11,600, and the day's faults twice.
@@ -98,4 +106,5 @@ Its log shows an election after about 1.3 s, and links that are given up only af
 
 ## What is left
 1. A crowd that comes faster than chores can read it still feeds on its own copies. That keeps waits long after five times the capacity, and can still stop a bed like this one.
-2. No loop was deleted. Diverting and dedication overlap, but only a real record sale can choose between them.
+2. Of 297 fresh seeds one failed, 1085977496470: with one region of three dead, two follow-ups stayed unfinished. It passes without the early retry, which may be chance. That is not traced.
+3. No loop was deleted. Diverting and dedication overlap, but only a real record sale can choose between them.
