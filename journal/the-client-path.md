@@ -37,7 +37,30 @@ A new token of ES256 costs about as much again as its request. Nine tenths of th
 
 ## Four cores
 In those runs 86c36ac3 served 70,700 a second without a refusal. The gate refused from 56,600 on, with a quarter of the cores idle, and more processors did not help.
-The bound was the slice. After 10 ms of starts, the clients' processor waited for the core to finish its round and begin the next. So a second slice now runs beside the poll, where that has a processor of its own.
+The guess was that the clients' processor waits for the core's round once its slice is used. So 4412f9ac3 ran a second slice beside the poll.
+It was better in one run and worse in the other, and is taken back. The gap is not traced.
+
+| Three proxies of four cores, on a quiet machine | The last step with at most 1% refused | The most that was served |
+|---|---|---|
+| 86c36ac3 | 70,700; 68,900 | 70,700; 71,000 |
+| one slice | 63,300 | 64,700 |
+| two slices | 63,000; 69,400 | 63,000; 69,400 |
+
+## Surges
+Three proxies had a core each, with TLS and JWTs, on a quiet machine. Each row is one run, and its history held. None had an election.
+The capacities, 16,500 by HTTP/1.1 and 27,000 on trunks, are about what an earlier search served. The program had the second slice, which one core never uses.
+
+| | | Sent | Served | Admitted checkouts, p99 | Normal after | Never answered |
+|---|---|---|---|---|---|---|
+| 2 times | 86c36ac3 | 1.5 times | 90% | 1.7 s | 18 s | 0 |
+| | HTTP/1.1 | 1.3 | 95% | 1.2 s | 9 s | 1,459 |
+| | trunks | 1.8 | 97% | 3.3 s | over 20 s | 66,378 |
+| 5 times | 86c36ac3 | 1.7 | 103% | 1.3 s | over 20 s | 105,201 |
+| | HTTP/1.1 | 1.7 | 118% | 1.4 s | over 20 s | 65,873 |
+| | trunks | 3.3 | 103% | 5.4 s | over 20 s | 535,627 |
+
+At 10 times on trunks, the generator fell behind, and the run was stopped before its check. So the work goes on, but waits and recovery miss their goals.
+The share of 15% has time for about 15,000 refusals a second on a core, where 5 times needs 36,000 before any copy. Why admitted checkouts wait longer on trunks is not traced.
 
 ## An operator's new connection
 One proxy on one core had 600 busy connections, and 10,000 more from the same address that dialled again whenever they failed. `fletch where` ran once a second.

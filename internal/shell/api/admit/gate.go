@@ -60,7 +60,7 @@ type Step[T any] struct {
 // Its one signal is the time that its steps have taken, and its one action is to hand out no more:
 //
 //   - Requests start for one Slice. The next slice follows a poll, in which the peers, the disk, the answers and the core
-//     all have their turn. Nothing cuts a poll short. Where a second processor does that work, a second slice runs beside it.
+//     all have their turn. Nothing cuts a poll short.
 //   - Chores are reading, refusing, accepting and handshakes. They share choreShare of all time, and whatever is left of a
 //     slice in which no request waits to start. Whoever they do not reach stays in the kernel, at no cost.
 //
@@ -77,7 +77,6 @@ type Gate[T any] struct {
 	creditedAt time.Duration
 	ration     float64 // see Core
 	open       bool
-	beside     time.Duration // 1 while the poll has a processor of its own: so many further slices run
 
 	unread     unread[T]
 	queues     [chores][]Step[T] // of the other chores, oldest first
@@ -186,15 +185,8 @@ func (g *Gate[T]) choreShare() float64 {
 
 func (g *Gate[T]) slice() time.Duration { return Slice - g.cut }
 
-// Overlap says whether the proxy has a second processor. Without a second slice, each of the two would idle while the other works.
-func (g *Gate[T]) Overlap(second bool) {
-	if g.beside = 0; second {
-		g.beside = 1
-	}
-}
-
 // HasRoom reports whether some of the slice is left.
-func (g *Gate[T]) HasRoom() bool { return g.used < (1+g.beside)*g.slice() || g.open }
+func (g *Gate[T]) HasRoom() bool { return g.used < g.slice() || g.open }
 
 // WantsPoll reports whether half of the slice is used. A proxy with time to spare thus has the next before anybody waits.
 func (g *Gate[T]) WantsPoll() bool { return 2*g.used >= g.slice() && !g.open }
@@ -255,7 +247,7 @@ func (g *Gate[T]) TurnsAway(read *Step[T], claim Claim, now time.Duration) (retr
 
 // Wait puts a request that a step has read in line. A later step starts it, or refuses it once it has waited for some time.
 func (g *Gate[T]) Wait(read *Step[T], claim Claim, patience, now time.Duration) {
-	if g.used < (2+g.beside)*g.slice() { // reading it is a part of its work, unless a whole crowd is joining empty lines
+	if g.used < 2*g.slice() { // reading it is a part of its work, unless a whole crowd is joining empty lines
 		read.Task, read.shared = Start, false
 	}
 	if g.deadlines == nil {

@@ -458,20 +458,3 @@ func TestEverybodyAtAGateIsToldOnce(t *testing.T) {
 		}
 	}
 }
-
-func TestASecondProcessorEarnsOneSliceMoreAndNoLaterPoll(t *testing.T) {
-	for second, want := range map[bool]time.Duration{false: Slice, true: 2 * Slice} {
-		var g Gate[*guest]
-		g.Overlap(second)
-		var used time.Duration
-		for ; g.HasRoom(); used += time.Millisecond {
-			if g.WantsPoll() != (used >= Slice/2) {
-				t.Errorf("after %v it wants a poll: %v", used, g.WantsPoll())
-			}
-			g.Charge(&Step[*guest]{Task: Start}, time.Millisecond)
-		}
-		if used != want {
-			t.Errorf("requests started for %v, and not %v", used, want)
-		}
-	}
-}

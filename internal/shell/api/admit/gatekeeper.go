@@ -6,7 +6,6 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	systemclock "github.com/halden-market/fletch/internal/shell/clock"
-	"github.com/halden-market/fletch/internal/shell/runtimetune"
 )
 
 // Visitor is a connection or a request at the gate.
@@ -305,7 +304,6 @@ func (k *Gatekeeper) rang() {
 	k.polling, k.pressed = false, false
 	k.gate.ration = k.core.Ration()
 	k.gate.Polled(k.now())
-	k.gate.Overlap(runtimetune.HasSecond() && k.core.Ration() == 0)
 	k.proceed()
 }
 

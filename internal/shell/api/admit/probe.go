@@ -11,7 +11,7 @@ import (
 func (k *Gatekeeper) Fill() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.filled, k.gate.used, k.patience = true, (1+k.gate.beside)*Slice, time.Hour
+	k.filled, k.gate.used, k.patience = true, Slice, time.Hour
 }
 
 // Crowd makes the gate crowded for an hour.
