@@ -174,6 +174,36 @@ func TestAWrongConfirmationLosesNoWriteThatARunningWitnessKnows(t *testing.T) {
 	})
 }
 
+// Bug 2592. The review advises to start the silent proxies, and the operator may do so before she answers.
+func TestAWitnessThatReturnsAfterTheReviewIsHeardBeforeItsConfirmation(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		story.Intercept(s, reportsOn(d.id))
+		origin := d.outsider("osaka")
+		d.MustPut(origin.Name, d.key, "1")
+		var witnesses []*sim.Machine
+		for _, m := range s.Machines() {
+			if !slices.Contains(d.voters, m) {
+				witnesses = append(witnesses, m)
+			}
+		}
+		var names []string
+		for i, m := range d.voters {
+			if d.rollBack[m](); i < 3 {
+				names = append(names, m.Name)
+				m.Restart()
+			}
+		}
+		away := story.Intercept(s, func(l story.Sent[*wire.MarksRequest]) bool { return slices.Contains(witnesses, l.To) })
+		s.Advance(10 * time.Second)
+		_, runs := reviewAt(s, names[0])
+		away.End()
+		s.Advance(time.Second)
+		confirmReviewed(s, names[0], runs, names...)
+		expectNeverStale(s, "frankfurt-1", d.key, 15*time.Second)
+	})
+}
+
 // Bug 2503.
 func TestTheAtlasTakesARecoveryAsSoonAsTheStatusAdvisesIt(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -29,7 +30,7 @@ type Runs map[string]uint64
 // for its run, and the word goes only to that. A message that is late finds no proxy that has restarted since.
 //
 // That question also has the proxy ask all witnesses, as a confirmed disk no longer does. So her word, even if it is
-// wrong, elects no log that a witness which answers can refute.
+// wrong, elects no log that a witness which answers can refute. It is put again after a review, since a witness may have returned.
 type confirmer struct {
 	env  *env.Env
 	rand *rand.Rand
@@ -103,9 +104,9 @@ func (c *confirmer) onAnswer(from object.ProxyID, m *wire.DiskConfirmed) {
 	case at < 0:
 	case m.Request.Run == m.Run:
 		job.awaited = slices.Delete(job.awaited, at, at+1)
-	case job.runs[job.awaited[at].Name] == 0:
+	case job.readyAt[job.awaited[at].Name] == 0:
 		name := job.awaited[at].Name
-		job.runs[name], job.readyAt[name] = m.Run, c.env.Now+SoundingTime
+		job.runs[name], job.readyAt[name] = cmp.Or(job.runs[name], m.Run), c.env.Now+SoundingTime
 	}
 }
 
@@ -114,7 +115,7 @@ func (c *confirmer) tick() {
 	if job == nil {
 		return
 	}
-	ready := func(p *atlas.Proxy) bool { return job.runs[p.Name] != 0 && c.env.Now >= job.readyAt[p.Name] }
+	ready := func(p *atlas.Proxy) bool { return job.readyAt[p.Name] != 0 && c.env.Now >= job.readyAt[p.Name] }
 	if job.reviews {
 		job.awaited = slices.DeleteFunc(job.awaited, ready)
 	}
