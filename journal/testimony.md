@@ -28,5 +28,6 @@ That argument first missed that a testimony outlives the fence which makes it vo
 The searches with four failovers, and with a backup and an operation, did not end in 500 s on a busy machine.
 
 ## What it costs
+A giver that has heard of no term of its partner [guesses the first, and asks](bugs/bug-2591-a-first-term-makes-no-door.md).
 After a partner changes leaders, gives to it are ordinary for one commit. A parcel that meets the wrong term waits for its give, and for a round trip.
 A shelf still waits if [both holders have died](bugs/bug-2504-two-dead-holders.md), or if an object in doubt was only passing through it, is out as a guest, or is claimed twice.

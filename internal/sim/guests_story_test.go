@@ -461,3 +461,35 @@ func TestARecoveryAppliesTheReplyToAGuest(t *testing.T) {
 		})
 	}
 }
+
+// Bug 2590. The testimony is that of a leader which took the cart long ago, and lost that take.
+func TestAPinnedCartIsNotGivenAgainOnATestimony(t *testing.T) {
+	s := newGuestStory(t)
+	voters := s.atlas.Shelf(s.home).Voters
+	partner := s.In("frankfurt")[slices.IndexFunc(s.In("frankfurt"), func(m *Machine) bool { return !slices.Contains(voters, m.ID()) })]
+	for i := range 2 { // the first move makes the shelves partners
+		moved, _ := s.create(fmt.Sprint("moved", i), shopper)
+		anchor, _ := s.create(fmt.Sprint("anchor", i), partner.Name)
+		other, _ := s.create(fmt.Sprint("other", i), partner.Name)
+		s.succeeds(s.submit(shopper, s.Call("till", "buy", []object.Key{moved, anchor, other}, nil, nil)))
+	}
+	s.require(len(s.state(s.home).Partners) > 0, "the home has no partner")
+	_, hear := s.serveUnheard(s.buy(""))
+	_, fence := withhold[*wire.Fence](s)
+	asked, _ := withhold[*wire.TestimonyRequest](s)
+	s.Machine(shopper).Kill()
+	s.await("a request for a testimony", func() bool { return len(*asked) > 0 })
+	request := (*asked)[0]
+	there := object.Place{Shelf: request.Fence.Taker, Moves: s.state(s.home).Objects.Get(s.cart).Moves + 1}
+	took := shelf.Took{Number: request.Fence.Given + 1, Arrows: []object.Arrow{{Key: s.cart, Place: there}}}
+	for _, m := range s.In("frankfurt")[1:] {
+		s.Inject(partner, m, &wire.Testimony{Request: *request, Taken: took.Number, Took: []shelf.Took{took}})
+	}
+	s.Advance(time.Second)
+	fence()
+	hear()
+	s.Machine(shopper).Restart()
+	s.Advance(5 * time.Second)
+	s.expectBoth("1")
+	s.end()
+}

@@ -13,6 +13,6 @@ It would also have given one that was out as a guest. The model has one partner 
 **Fix.** A testimony is only an upper bound. Nothing is given until all partners have answered or testified, and then only if each object is named once and is free to go.
 To clear the door at a fence would not do: a leader with old news can name it again, and the door's deposed leader may go on taking.
 
-**Test.** `TestATestimonyOfALostTakeMakesNoSecondCopy`.
+**Test.** `TestATestimonyOfALostTakeMakesNoSecondCopy` and `TestAPinnedCartIsNotGivenAgainOnATestimony`.
 
 **Cost.** Up to 100 ms more for a failover that needs both a testimony and a late fence.

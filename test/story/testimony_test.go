@@ -1,12 +1,14 @@
 package story_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -175,4 +177,20 @@ func claimTwice(t *testing.T, thereafter func(partners)) {
 			s.Expect(m.Name, p.cart, "2")
 		}
 	})
+}
+
+// Bug 2591. Only its voters hear of a new shelf's first term.
+func TestAShelfFailsOverBesideAStrandedPartnerThatHasNeverChangedLeaders(t *testing.T) {
+	t.Parallel()
+	s := story.Sized(t, 3, 5)
+	giver, neighbours := s.Machine("osaka-2"), s.In("osaka")[2:]
+	partner := neighbours[slices.IndexFunc(neighbours, func(m *sim.Machine) bool { return !votesIn(s, giver, s.Shelf(m.Name)) })]
+	key, op := s.Create(giver.Name), s.WriteOp(s.Create(giver.Name), "1")
+	op.Keys = append(op.Keys, s.Create(partner.Name), s.Create(partner.Name))
+	s.Succeeded(s.Do(giver.Name, op))
+	s.Advance(2 * time.Second)
+	silence(s, partner.Name)
+	giver.Kill()
+	s.Advance(10 * time.Second)
+	s.Expect("seoul-3", key, "0")
 }

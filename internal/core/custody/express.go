@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -49,10 +50,7 @@ func (g *giver) partnered(to object.ShelfID) bool {
 	if door != doorOf(committed, lane) || draft.HasPartner(to) != committed.HasPartner(to) {
 		return false
 	}
-	var leader shelf.Door
-	if term, proxy := g.router.Leader(to); term != 0 && g.env.View.Format.InUse >= wire.DoorsSince {
-		leader = shelf.Door{Term: term, Leader: proxy}
-	}
+	leader := g.newestDoor(to)
 	if draft.HasPartner(to) && leader.Term <= door.Term {
 		return true
 	}
@@ -63,6 +61,20 @@ func (g *giver) partnered(to object.ShelfID) bool {
 	g.pipeline.Do(shelf.Change{Partner: change})
 	g.lane(lane).usedAt = g.env.Now
 	return false
+}
+
+// newestDoor is a shelf's last known term. Only its voters hear of its first, so others guess at that, and ask.
+// A wrong door is safe, and only makes parcels wait for their gives.
+func (g *giver) newestDoor(to object.ShelfID) shelf.Door {
+	if g.env.View.Format.InUse < wire.DoorsSince {
+		return shelf.Door{}
+	}
+	term, proxy := g.router.Leader(to)
+	if term == 0 {
+		g.router.RefreshLeader(to)
+		term = replica.FirstTerm
+	}
+	return shelf.Door{Term: term, Leader: proxy}
 }
 
 // doorOf is zero for a lane that has none.
