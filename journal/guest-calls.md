@@ -73,11 +73,11 @@ Such calls visit, as before.
 - A declined guest's cart left by an express parcel before the end of its pin had committed.
 - A listing's census counted a pinned stub as absent, though its guest had created it.
 
-Since then about 1,100 seeds with guests have passed. One more failed a check of backups wrongly: a follow-up that is rejected early
-changes nothing at its hot object, so it may be on either side of that one's cut.
+Since then 4,257 seeds have run with guests, and two failed, both by the simulator's fault. A check of backups had forgotten that a follow-up
+that is rejected early may be on either side of its hot object's cut. And an ambush sprang after the faults had stopped.
 
 ## Before it is the default
-Thousands more seeds, an hour of somebody's attempts to break it on real processes, three runs in turn of each row above, one block,
+An hour of somebody's attempts to break it on real processes, three runs in turn of each row above, one block,
 and the cost to idle homes on many machines.
 
 ## What can go then
@@ -88,5 +88,6 @@ and the cost to idle homes on many machines.
 | `swampedVisitTime`, and the three uses of `Swamped` in package `followup` | Timers of carts that wait in a sale's backlog |
 | `placeAnchors` in `exec/run.go`, and the test of `Swamped` in `Stats.ran` | Shortcuts for a holder that answers each visitor itself |
 
-That is about 370 lines, where guests added about 2,100. **Plain visits stay:** for declined calls, for transactions, for hot objects that
+That is about 370 lines, where guests added about 2,100. Speculation can then go too, which is [600 lines more](batches.md).
+**Plain visits stay:** for declined calls, for transactions, for hot objects that
 swamp no shelf, and for cluster version 3.
