@@ -820,3 +820,13 @@ A second reader compared the named tests that changed, and agrees. Of those that
 |---|---|
 | `TestNoShelfIsRecoveredBesideASecondCluster` | Its named twin never has a second cluster. Nothing demanded that `fletch status` then fails and offers no recovery. `TestTheStatusFailsBesideASecondCluster` and `TestNoShelfsRecoveryIsAdvisedBesideASecondCluster` now do, though not on real proxies |
 | `TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk` | **Still weaker.** Its successor checks the roll, and not that the revoked token stays refused |
+
+### Tests that changed with the costs and the paces
+| Test | A second reader's verdict |
+|---|---|
+| `expectBacklogToMeet` | Justified, though one backlog may now fall short. Each must still end. With its breakage 754 and 1,500 operations meet, of the 2,400 demanded |
+| `TestTheWorseTheLossTheSoonerItShows` | As strict. It demands an exact time, which follows the threshold from 300 ms to 260 |
+| `declareLost` | As strict. The operator waits up to 5 s more, and only for a shelf that has lost most voters. No check has changed |
+| Four slowdowns in `lab/timed` | Justified. Processors are 4 to 10% slower for cheaper procedures, and loads and limits are the same. We did not measure that proxies are as full as before |
+| `TestSparingTurnsLeaveMostOfThePaceToOthers`, `TestACrowdsFirstTurnsKeepThePace` | **They had become weaker.** They took their expectations from the constants under test, and the first passed at the full pace. They now demand a sixth, and 125 a second |
+| The simulator's ambush | Justified. It no longer springs once faults have stopped, as was already so for its delayed strike |

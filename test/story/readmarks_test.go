@@ -32,6 +32,32 @@ func TestAReadWaitsForNoWitnessOfAnotherObjectsWrite(t *testing.T) {
 	})
 }
 
+func TestAReadShowsNoDeleteThatHasNoWitness(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d := doom(s)
+		outsider := d.outsider("osaka")
+		for _, reader := range []*sim.Machine{s.Machine("osaka-2"), d.follower("osaka"), outsider} {
+			s.MustPut("osaka-2", d.key, "1")
+			s.Expect(reader.Name, d.key, "1")
+			unheard := story.Intercept(s, story.All[*wire.SaveMark])
+			outsider.SetDiskDelay(time.Second)
+			s.Submit("osaka-2", s.WriteOp(d.key, ""))
+			s.Await("the delete commits", unheard.Any)
+			read := s.Read(reader.Name, d.key)
+			s.Advance(100 * time.Millisecond)
+			if read.Answered {
+				t.Errorf("a read at %s has not waited", reader)
+			}
+			unheard.End()
+			outsider.SetDiskDelay(0)
+			if s.Finish(read); !read.Saw("") {
+				t.Errorf("a read at %s misses the delete", reader)
+			}
+			s.Advance(2 * time.Second)
+		}
+	})
+}
+
 func TestAReadHasAWitnessOfAWriteThatAnEarlierLeaderCommitted(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		d := doom(s)
