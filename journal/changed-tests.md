@@ -830,3 +830,9 @@ A second reader compared the named tests that changed, and agrees. Of those that
 | Four slowdowns in `lab/timed` | Justified. Processors are 4 to 10% slower for cheaper procedures, and loads and limits are the same. We did not measure that proxies are as full as before |
 | `TestSparingTurnsLeaveMostOfThePaceToOthers`, `TestACrowdsFirstTurnsKeepThePace` | **They had become weaker.** They took their expectations from the constants under test, and the first passed at the full pace. They now demand a sixth, and 125 a second |
 | The simulator's ambush | Justified. It no longer springs once faults have stopped, as was already so for its delayed strike |
+
+## A handicap and the roll
+
+| Test | Change |
+|---|---|
+| The seeds' handicaps | One that would take half of the roll, with the dead, first lets those leave it: [bug 2600](bugs/bug-2600-a-handicap-before-the-dead-left-the-roll.md). Its victims and limits are the same. No second reader has judged this yet |

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
 // A fault that ends proves little about working around it. So after the storm,
@@ -72,6 +74,24 @@ func (t *trial) outlastTheDead() error {
 	return t.settle()
 }
 
+// silences reports whether its victims may fail to answer the others in time.
+func (h Handicap) silences() bool { return h != "slow-disk" && h != "fast-clock" && h != "slow-clock" }
+
+// awaitMostWithout gives the dead time to leave the roll, if they and the victims would be half of it.
+// A cluster settles before that. If they stay on it, the handicap begins all the same.
+func (t *trial) awaitMostWithout(victims []*Machine) error {
+	spared := func(p *atlas.Proxy) bool {
+		return slices.ContainsFunc(t.but(victims), func(m *Machine) bool { return t.member(m) && m.ID() == p.ID })
+	}
+	mostSpared := func() bool { return t.atlas.MostProxies(spared) }
+	if !t.plan.Handicap.silences() || mostSpared() {
+		return nil
+	}
+	t.tracef("the handicap waits for the dead to leave the roll")
+	t.Until(2*t.plan.Settings.ReplaceAfter, mostSpared)
+	return t.settle()
+}
+
 func (t *trial) limp() error {
 	const operations, length = 60, 3 * time.Second
 	if t.plan.Handicap == "" {
@@ -83,6 +103,9 @@ func (t *trial) limp() error {
 	cs, victims := t.clients, []*Machine{pick(t.nemesis.rng, t.where(t.member)...)}
 	if t.plan.Regional {
 		victims = slices.DeleteFunc(t.In(victims[0].Region), func(m *Machine) bool { return !t.member(m) })
+	}
+	if err := t.awaitMostWithout(victims); err != nil {
+		return err
 	}
 	cs.origins = slices.DeleteFunc(t.but(victims), func(m *Machine) bool { return !t.member(m) })
 	first := len(cs.clientOps)

@@ -47,6 +47,36 @@ func TestNoHandicapBeginsBeforeADeadProxysLastLateReport(t *testing.T) {
 	}
 }
 
+// Bug 2600. With one of four dead in each region, the loss of any region would take half of the roll.
+func TestAHandicapWaitsOnlyIfItWouldTakeHalfOfTheRoll(t *testing.T) {
+	t.Parallel()
+	plan := Plan{
+		Options:  Options{Regions: 3, Proxies: 4, Settings: atlas.DefaultSettings()},
+		Handicap: "crashed", Regional: true, Load: Load{Keys: 3, Width: 1, FollowUps: 50},
+	}
+	cluster, err := Start(plan.Options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := newTrial(cluster, plan)
+	c.Deploy(c.anyRunning().Name, module, firstEdition.source())
+	c.Deploy(c.anyRunning().Name, jobsModule, jobsSource+findSource)
+	for _, name := range []string{"osaka-4", "tokyo-4", "seoul-4"} {
+		c.Machine(name).Crash()
+		c.Advance(2 * time.Second)
+	}
+	if err := c.settle(); err != nil || len(c.atlas.Roll.Present) != 12 {
+		t.Fatalf("the story needs a cluster that settles with the dead on its roll, which is %v: %v", c.atlas.Roll, err)
+	}
+	before := c.now
+	if err := c.awaitMostWithout(c.In("osaka")[:2]); err != nil || c.now != before {
+		t.Errorf("with seven of twelve spared, a handicap waits %v: %v", c.now-before, err)
+	}
+	if err := c.limp(); err != nil {
+		t.Error(err)
+	}
+}
+
 // Each copy makes the dead proxy seem alive, so nothing takes its place until the last has come.
 func TestTheTimeToSettleCountsFromADeadProxysLastLateReport(t *testing.T) {
 	t.Parallel()
