@@ -101,8 +101,6 @@ func (f *fake) CheckToken([]byte, time.Duration) node.CommandResult { return nod
 func (f *fake) NewestAtlas(time.Duration) node.CommandResult        { return node.CommandResult{} }
 func (f *fake) ConfirmDisk() []object.ShelfID                       { return nil }
 
-func (f *fake) AskReplicas([]object.ProxyID) map[object.ProxyID][]node.ReplicaState { return nil }
-
 func (f *fake) Submit(op *object.Operation, _ time.Duration) node.Answer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
