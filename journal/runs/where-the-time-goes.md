@@ -83,3 +83,27 @@ In phases 4 and 5 the slowest also spend 150 ms in `read`. That is probably the 
 **The traces flatter.** They time the attempt that was answered, from when its proxy read it. A shopper's median is 5 to 7 ms longer in the sale, and the generator was late by up to 27 ms at p99.
 
 Three runs of d5a93777 left up to 119,098 operations unanswered. The windows have been [rebuilt](../true-windows.md) since, but these were other hosts, so one run does not show how much of the gain is theirs.
+
+## At 64aafc71, after that work: the sale collapsed
+The same shape and command, with seed 9802, on other hosts. Guest calls were off. **There is no table and no checked history,** since the run was stopped after three minutes of resolving unknown outcomes. These are the lab's lines of progress, five seconds each.
+
+| Phase | Answered, thousands a second | Checkouts' p99, ms | The same at 96c9bee0 |
+|---|---|---|---|
+| 1, before the sale | all | 256 to 279 | 304 to 470 |
+| 2 | 505, 501, 474, 457 | 724 to 1,218 | 431 to 609 |
+| 3 | 488, 489, 482, 451 | 3,444 to 10,624 | 431 to 512 |
+| 4, just after the kill, which came 15 s late | 416, 385, 382, 372 | 2,435 to 13,777 | 431 to 558 |
+| 5, after the sale | 245, 249 | endless | 279 |
+
+1.57 million operations were still without an answer 30 s after the load had ended.
+
+**What was seen.**
+- The holder's machine lost 41% of its time over its life, and the other three in its region 16 to 35%. The holder's own gauge showed 8% at the ends of phases 1 and 2, so that was uneven.
+- Its thread was full from the start of the sale. It ran 13,000 calls a second of the 18,000 asked, and sent 49 MB a second abroad, through a tunnel that takes the same cores.
+- Twenty seconds into the sale its rounds took 100 to 250 ms. It called itself unfit for slow links, and for a moment heard no other region. So did its successor, and so did it again after its restart.
+- **The event came apart, and stayed so.** Four minutes after the sale its counter was in Singapore, its first block in Jakarta and three others in Seoul. Only the lab's retries were running, about 1,900 checkouts a second, and `fletch where` for the counter was refused.
+
+**What is not known** is whether the code of 96c9bee0 would have held on these hosts. Nothing was run in turn, so a regression is not ruled out. Between the two, refused callers were asked back later, silent requests were sent again after 0.8 s, and dead voters were replaced sooner.
+Either way an overload outlasted its cause. The simulator should be asked first: a holder at 70% of the sale's demand, whose links fill, and a kill. Placement should not move a rush's objects apart because their holder is slow.
+
+**The doubled sale was not played.** This fleet cost 407 core-hours. We wasted 111 of them: two machines of the load had not got their files, and we let the first try wait five minutes for them.
