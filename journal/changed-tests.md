@@ -835,4 +835,11 @@ A second reader compared the named tests that changed, and agrees. Of those that
 
 | Test | Change |
 |---|---|
-| The seeds' handicaps | One that would take half of the roll, with the dead, first lets those leave it: [bug 2600](bugs/bug-2600-a-handicap-before-the-dead-left-the-roll.md). Its victims and limits are the same. No second reader has judged this yet |
+| The seeds' handicaps | One that would take half of the roll, with the dead, first lets those leave it: [bug 2600](bugs/bug-2600-a-handicap-before-the-dead-left-the-roll.md). Its victims and limits are the same. A second reader found it justified: the guarantees let a cluster stop with half of its roll silent |
+
+## Two excuses of the simulator's checks
+
+| Check | Change, and a second reader's verdict |
+|---|---|
+| A backup's follow-ups | One that was rejected early may have read before the cut and still be pending in the backup. Justified: it had no effect, and its first key is judged as before |
+| A consumer that starts from `oldest` | A small feed owes it nothing from before its first page, on a shelf whose first records had gone. Justified, though slightly broad: it also excuses that shelf's kept records of that time |
