@@ -32,6 +32,7 @@ type trunk struct {
 	// stepped tells the goroutine that the step has read all, or why it cannot.
 	stepped  chan error
 	flushJob func()
+	sweptAt  time.Time // see cutStalled
 
 	mu      sync.Mutex
 	h2      *h2.Conn
@@ -53,6 +54,7 @@ func (s *Server) serveTrunk(c *conn) {
 	c.Socket.Duplex, c.Socket.Patience = true, c.patience
 	defer t.close()
 	for t.isWanted() {
+		t.cutStalled()
 		_ = c.SetReadDeadline(time.Now().Add(s.config.Limits.Park))
 		err := t.receive()
 		c.Socket.Rest()
@@ -79,6 +81,20 @@ func (t *trunk) isWanted() bool {
 		patience = t.server.config.Limits.Idle
 	}
 	return time.Since(t.paidAt) < patience || t.started > 0
+}
+
+// cutStalled gives a stream as long for its request or its answer as a connection has, and at most about twice that.
+func (t *trunk) cutStalled() {
+	if limits := &t.server.config.Limits; time.Since(t.sweptAt) < min(limits.Read, limits.Write) {
+		return
+	}
+	t.sweptAt = time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.h2.Streams() > 0 {
+		t.h2.CutStalled()
+		t.flushSoon()
+	}
 }
 
 // prove follows a valid token.
@@ -127,12 +143,12 @@ func (t *trunk) offerAll(read *admit.Visit) error {
 	for input := t.input; ; d.clear() {
 		t.mu.Lock()
 		stream, rest, err := t.h2.Next(input)
+		t.conn.Socket.Credit -= time.Duration(t.h2.TakeHeads()) * admit.RequestCost
 		t.mu.Unlock()
 		if input = rest; stream == nil {
 			t.input = t.input[:copy(t.input, rest)]
 			return err
 		}
-		t.conn.Socket.Credit -= admit.RequestCost
 		stream.Owner.(*circuit).offer(d, read)
 	}
 }

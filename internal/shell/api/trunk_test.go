@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -163,31 +164,14 @@ func TestATrunksRequestsWaitAtTheGateEachByItself(t *testing.T) {
 func TestATrunkLosesOnlyTheAnswerThatItWasSlowToTake(t *testing.T) {
 	h := start(t, Config{Limits: Limits{AnswerBytes: 300_000, Park: time.Hour}})
 	h.send("PUT /v1/objects/large", `"`+strings.Repeat("x", 200_000)+`"`)
-	w := h.dial(t).say(h2.Preface)
-	framer := http2.NewFramer(w, w.reader)
-	must(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1000}))
-	get := func(id uint32, key string) {
-		var block []byte
-		for _, field := range [][2]string{{":method", "GET"}, {":path", "/v1/objects/" + key}, {":authority", "x"}, {"authorization", "Bearer " + adminSecret}} {
-			block = h2.AppendField(block, []byte(field[0]), []byte(field[1]))
-		}
-		must(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true, EndStream: true}))
-	}
-	expect := func(id uint32, kind http2.FrameType) {
-		frame, err := framer.ReadFrame()
-		for err == nil && (frame.Header().StreamID != id || frame.Header().Type == http2.FrameHeaders) {
-			frame, err = framer.ReadFrame()
-		}
-		if must(t, err); frame.Header().Type != kind {
-			t.Fatalf("got %v, and not %v", frame, kind)
-		}
-	}
-	get(1, "large")
-	expect(1, http2.FrameData)
+	trunk := h.framedTrunk(t)
+	must(t, trunk.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1000}))
+	trunk.head(1, http.MethodGet, "large")
+	trunk.expect(1, http2.FrameData)
 	eventually(t, "another took its room", func() bool { return h.send("GET /v1/objects/large", "").StatusCode == http.StatusOK })
-	expect(1, http2.FrameRSTStream)
-	get(3, "small")
-	expect(3, http2.FrameData)
+	trunk.expect(1, http2.FrameRSTStream)
+	trunk.head(3, http.MethodGet, "small")
+	trunk.expect(3, http2.FrameData)
 }
 
 func TestARequestThatIsResetAtTheGateNeverStarts(t *testing.T) {
@@ -278,4 +262,61 @@ func TestManyCallersOnATrunkEachGetTheirOwnAnswers(t *testing.T) {
 	}
 	callers.Wait()
 	eventually(t, "its idle circuits were closed", func() bool { return h.server.conns.Count() == 1 })
+}
+
+// framedTrunk is for what no ordinary client does.
+type framedTrunk struct {
+	*http2.Framer
+	t *testing.T
+}
+
+func (h *harness) framedTrunk(t *testing.T) framedTrunk {
+	w := h.dial(t).say(h2.Preface)
+	return framedTrunk{http2.NewFramer(w, w.reader), t}
+}
+
+func (f framedTrunk) head(id uint32, method, key string) {
+	var block []byte
+	for _, field := range [][2]string{{":method", method}, {":path", "/v1/objects/" + key}, {":authority", "x"}, {"authorization", "Bearer " + adminSecret}} {
+		block = h2.AppendField(block, []byte(field[0]), []byte(field[1]))
+	}
+	must(f.t, f.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true, EndStream: method == http.MethodGet}))
+}
+
+// expect checks a stream's next frame, other than its head.
+func (f framedTrunk) expect(id uint32, kind http2.FrameType) {
+	f.t.Helper()
+	frame, err := f.ReadFrame()
+	for err == nil && (frame.Header().StreamID != id || frame.Header().Type == http2.FrameHeaders) {
+		frame, err = f.ReadFrame()
+	}
+	if must(f.t, err); frame.Header().Type != kind {
+		f.t.Fatalf("got %v, and not %v", frame, kind)
+	}
+}
+
+func TestABodyThatNeverComesLosesItsStreamAndNotItsTrunk(t *testing.T) {
+	h := start(t, Config{Limits: Limits{Write: 300 * time.Millisecond, Park: 10 * time.Millisecond}})
+	trunk := h.framedTrunk(t)
+	trunk.head(1, http.MethodGet, "a")
+	trunk.expect(1, http2.FrameData)
+	trunk.head(3, http.MethodPut, "a")
+	trunk.expect(3, http2.FrameRSTStream)
+	trunk.head(5, http.MethodGet, "a")
+	trunk.expect(5, http2.FrameData)
+}
+
+func TestATrunkPaysForHeadsThatBecomeNoRequests(t *testing.T) {
+	const heads = 100
+	input := bytes.NewBufferString(h2.Preface)
+	framer, malformed := http2.NewFramer(input, nil), h2.AppendField(nil, []byte("no name"), nil)
+	for i := range uint32(heads) {
+		must(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: malformed, EndHeaders: true}))
+	}
+	payer := &trunk{conn: new(conn), input: input.Bytes()}
+	payer.h2 = h2.NewConn(payer, headBytes, admit.SmallBody)
+	must(t, payer.offerAll(nil))
+	if debt := -payer.conn.Socket.Credit; debt != heads*admit.RequestCost {
+		t.Errorf("it owes %v", debt)
+	}
 }

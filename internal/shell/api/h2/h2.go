@@ -60,6 +60,7 @@ type Conn struct {
 	// window is what the client lets the connection send, and streamWindow what it lets a new stream.
 	window, streamWindow int64
 	received             uint32 // of inputWindow
+	heads                int    // see TakeHeads
 }
 
 // NewConn takes the longest head and body that are passed on. It has output at once.
@@ -94,12 +95,21 @@ func (c *Conn) Next(input []byte) (request *Stream, rest []byte, err error) {
 			break
 		}
 		c.source.Reset(input[:length])
+		if http2.FrameType(input[3]) == http2.FrameHeaders {
+			c.heads++
+		}
 		input = input[length:]
 		if request, err = c.read(); err != nil {
 			return nil, nil, c.fail(err)
 		}
 	}
 	return request, input, nil
+}
+
+// TakeHeads counts the header blocks since its last call. One of a few bytes can stand for InputBytes, and need not become a request.
+func (c *Conn) TakeHeads() (count int) {
+	count, c.heads = c.heads, 0
+	return count
 }
 
 // wholeFrames is the length of the first frame, with those that continue its header block. It is 0 unless all have come.
@@ -118,7 +128,9 @@ func wholeFrames(input []byte) (length int) {
 
 func (c *Conn) read() (*Stream, error) {
 	frame, err := c.framer.ReadFrame()
-	if bad, is := errors.AsType[http2.StreamError](err); is {
+	// Only an error with a cause follows a header block that was decoded. After one that was skipped, the two
+	// tables of headers would differ, and a request could be given the token of another.
+	if bad, is := errors.AsType[http2.StreamError](err); is && bad.Cause != nil {
 		c.lastID = max(c.lastID, bad.StreamID)
 		c.refuse(bad.StreamID, bad.Code)
 		return nil, nil
@@ -198,6 +210,17 @@ func (c *Conn) end(s *Stream) {
 func (c *Conn) Cut(s *Stream) {
 	if s.stage != unused && !s.abandoned {
 		c.refuse(s.id, http2.ErrCodeCancel)
+	}
+}
+
+// CutStalled resets the streams that have waited for their client since its last call: for the rest of a request, or to take any more of an answer.
+func (c *Conn) CutStalled() {
+	for _, s := range c.streams {
+		if s.stalled && s.stage != served {
+			c.Cut(s)
+		} else {
+			s.stalled = true
+		}
 	}
 }
 

@@ -204,3 +204,54 @@ func FuzzNoInputLosesAStream(f *testing.F) {
 		}
 	})
 }
+
+func TestTheAnswerToHEADHasNoBody(t *testing.T) {
+	p := newPeer()
+	block := AppendField(AppendField(nil, []byte(":method"), []byte("HEAD")), []byte(":path"), []byte("/"))
+	_ = p.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block, EndHeaders: true, EndStream: true})
+	requests, _ := p.feed()
+	p.conn.Answer(requests[0], 421, nil, []byte("no"))
+	p.expect(t, ":status=421")
+}
+
+func TestAHeaderBlockThatIsSkippedEndsTheConnection(t *testing.T) {
+	p := newPeer()
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	encode := func(token string) []byte {
+		block.Reset()
+		for _, field := range [][2]string{{":method", "GET"}, {":path", "/"}, {"authorization", token}} {
+			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		}
+		return block.Bytes()
+	}
+	const whole, tooMuchPadding = http2.FlagHeadersEndHeaders | http2.FlagHeadersEndStream, 255
+	_ = p.WriteRawFrame(http2.FrameHeaders, whole, 1, encode("ann"))
+	_ = p.WriteRawFrame(http2.FrameHeaders, whole|http2.FlagHeadersPadded, 3, append([]byte{tooMuchPadding}, encode("bob")...))
+	_ = p.WriteRawFrame(http2.FrameHeaders, whole, 5, encode("bob"))
+	if requests, err := p.feed(); err == nil || len(requests) != 1 {
+		text, _ := requests[len(requests)-1].Request()
+		t.Errorf("it ended with %v, and the last request was %q", err, text)
+	}
+}
+
+func TestOnlyStreamsThatTheirClientHoldsUpAreCut(t *testing.T) {
+	p := newPeer()
+	_ = p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	p.head(1, false, "/unfinished")
+	p.head(3, true, "/unheard")
+	p.head(5, true, "/heard-slowly")
+	p.head(7, true, "/served-slowly")
+	requests, _ := p.feed()
+	p.conn.Answer(requests[0], 200, nil, []byte("ab"))
+	p.conn.Answer(requests[1], 200, nil, []byte("ab"))
+	p.conn.CutStalled()
+	_ = p.WriteData(1, false, []byte("1"))
+	_ = p.WriteWindowUpdate(5, 1)
+	_, _ = p.feed()
+	p.expect(t, ":status=200, :status=200, a false")
+	p.conn.CutStalled()
+	if p.expect(t, "CANCEL, CANCEL"); p.conn.streams[5] == nil || requests[2].Abandoned() || p.granted != 2 {
+		t.Errorf("these are left: %v", p.conn.streams)
+	}
+}

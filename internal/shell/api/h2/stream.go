@@ -20,6 +20,8 @@ type Stream struct {
 	head, body []byte
 	announced  int // the request's Content-Length, or -1
 	tooLarge   bool
+	headOnly   bool // its method is HEAD
+	stalled    bool // see CutStalled
 	// ended is set once its client has sent all, and abandoned once it is to hear no more.
 	ended, abandoned bool
 	sent             int   // of the answer's body
@@ -109,6 +111,7 @@ func (s *Stream) translate(f *http2.MetaHeadersFrame, most int) bool {
 	if !httpguts.ValidHeaderFieldName(method) || path == "" || strings.ContainsAny(path, " \t") {
 		return false
 	}
+	s.headOnly = method == http.MethodHead
 	write(method, " ", path, " HTTP/1.1\r\n")
 	if host != "" {
 		write("Host: ", host, "\r\n")
@@ -171,7 +174,10 @@ func (c *Conn) Answer(s *Stream, status int, lines, body []byte) {
 		c.end(s)
 		return
 	}
-	s.stage, s.body = sending, append(s.body[:0], body...)
+	if s.headOnly {
+		body = nil
+	}
+	s.stage, s.stalled, s.body = sending, false, append(s.body[:0], body...)
 	s.head = appendFields(s.head[:0], max(status, http.StatusOK), lines)
 	if !c.send(s) {
 		c.unsent = append(c.unsent, s)
@@ -189,7 +195,7 @@ func (c *Conn) send(s *Stream) (ended bool) {
 			s.head = s.head[:0]
 		case room > 0:
 			_ = c.framer.WriteData(s.id, room == len(left), left[:room])
-			s.sent += room
+			s.sent, s.stalled = s.sent+room, false
 			c.window -= int64(room)
 		default:
 			return false
