@@ -51,7 +51,7 @@ func (c *circuit) Take(v *admit.Visit) {
 	d := desks.Get().(*desk)
 	defer d.giveBack()
 	if v.Task == admit.Start && !c.begin() {
-		v.Task = admit.Refuse
+		v = &admit.Visit{Step: admit.Step[admit.Visitor]{Task: admit.Refuse}} // the gatekeeper may be reading its own
 	}
 	c.resume(d, v)
 }

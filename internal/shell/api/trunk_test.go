@@ -320,3 +320,21 @@ func TestATrunkPaysForHeadsThatBecomeNoRequests(t *testing.T) {
 		t.Errorf("it owes %v", debt)
 	}
 }
+
+// The gatekeeper reads a visit while it lasts, under a lock of its own.
+func TestACircuitThatCannotStartLeavesItsVisitAlone(t *testing.T) {
+	h, input := start(t, Config{}), bytes.NewBufferString(h2.Preface)
+	sender := framedTrunk{http2.NewFramer(input, nil), t}
+	sender.head(1, http.MethodGet, "a")
+	carrier := &trunk{server: h.server, conn: new(conn), flushDue: true}
+	carrier.h2 = h2.NewConn(carrier, headBytes, admit.SmallBody)
+	stream, _, err := carrier.h2.Next(input.Bytes())
+	must(t, err)
+	carrier.h2.Cut(stream)
+	c, visit := stream.Owner.(*circuit), new(admit.Visit)
+	c.text, _ = stream.Request()
+	visit.Task = admit.Start
+	if c.Take(visit); visit.Task != admit.Start || carrier.h2.Streams() != 0 {
+		t.Errorf("its task is %d, and %d streams are in use", visit.Task, carrier.h2.Streams())
+	}
+}
