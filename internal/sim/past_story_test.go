@@ -146,6 +146,22 @@ func TestSmallStepsThatRepairSlowClocksAreAddedUp(t *testing.T) {
 	}
 }
 
+// The first step makes the dates worse, since clocks that are only a little slow are believed.
+func TestTheLastStepOfARepairInTwoGetsAGap(t *testing.T) {
+	s, _ := changeUnderSlowClocks(t, true)
+	repairTo := func(wrong time.Duration) {
+		for _, m := range s.machines {
+			m.SetWallError(wrong)
+		}
+		s.Advance(5 * time.Second)
+	}
+	repairTo(-9 * time.Second)
+	since := s.moment()
+	s.write("seoul-1", 1)
+	repairTo(0)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, changefeed.Dropped)
+}
+
 func TestClocksThatSwayAreNoStepOfTheClustersTime(t *testing.T) {
 	s := newFeedStory(t, time.Hour, roomyFeed)
 	since := s.moment()

@@ -36,6 +36,7 @@ A separate check repaired clocks that were 9 s slow in four equal steps, on real
 Each step was within what right clocks may show. Adding them up would catch only quick ones, since monotonic clocks may drift by 3 s in 30. So the bound names them.
 The quick ones were no true bound, so a proxy now adds them up (`walltime/steps.go`). It compares the cluster's time with the lowest that it has seen, and lets that rise by a tenth of the time that passes.
 `TestSmallStepsThatRepairSlowClocksAreAddedUp` repairs 30 s in steps of 0.5 and 2.5 s, and `TestClocksThatSwayAreNoStepOfTheClustersTime` shows that errors which come and go add up to nothing.
+A second reader found that the first version kept a lowest time that was too slow to date anything, and so missed a later step of 9 s. `TestTheLastStepOfARepairInTwoGetsAGap` has that case. A restart still forgets a sum of under 3 s.
 
 **Test.** `TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne`, `TestAStartFromBeforeTheRepairOfSlowClocksGetsAGap` and `TestAFrozenProxyIsNoStepOfTheClustersTime`.
 On real processes, `TestAStartFromATimeMissesNothingThatSlowClocksHaveDated` and `TestARevertGoesByTheClustersClock`. `TestSlowClocksThatAreRepairedWhileAllMachinesAreOffLookLikeRightOnes` pins the bound.

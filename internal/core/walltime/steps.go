@@ -36,7 +36,8 @@ func (w *stepWatch) tick(e *env.Env, clocks *Clock) {
 	}
 	past := max(e.Past(), e.PastWithStop())
 	date := shelf.DateOf(clocks.Wall(), past)
-	stepped := w.wall != 0 && date-shelf.DateOf(w.wall.At(e.Now), past) > env.StepTolerance
+	before := w.wall.At(e.Now)
+	stepped := w.wall != 0 && date-shelf.DateOf(before, past) > env.StepTolerance
 	switch {
 	case stepped:
 		e.Steady = env.Steadiness{Since: e.Now, SteppedTo: date}
@@ -47,7 +48,9 @@ func (w *stepWatch) tick(e *env.Env, clocks *Clock) {
 	case e.View.Version > w.version:
 		e.Steady.SteppedTo = 0
 	}
-	if drift := replica.Epoch((e.Now - w.at).Milliseconds() / driftShare); w.wall != 0 && !stepped {
+	// A time that is too slow to date anything stands for Past. Keeping it would hide the steps of clocks that are less slow.
+	believed := w.wall != 0 && shelf.DateOf(before, past) == before
+	if drift := replica.Epoch((e.Now - w.at).Milliseconds() / driftShare); believed && !stepped {
 		w.wall = min(clocks.early, w.wall+drift)
 	} else {
 		w.wall = clocks.early
