@@ -76,8 +76,23 @@ Such calls visit, as before.
 Since then 4,257 seeds have run with guests, and two failed, both by the simulator's fault. A check of backups had forgotten that a follow-up
 that is rejected early may be on either side of its hot object's cut. And an ambush sprang after the faults had stopped.
 
+## In turn with 86c36ac3
+`fletch-lab holder` at 107e07dc, on a quiet machine of 32 cores, with every history checked. It has the cheaper procedures and all other changes too.
+
+| | Writes a second | The holder's thread, µs a write | Its process, µs |
+|---|---|---|---|
+| 86c36ac3 | 20,451; 20,953; 21,010 | 43 to 47 | 109 to 121 |
+| with guests | 37,841; 37,662; 40,778 | 20 to 23 | 51 to 57 |
+
+That is 1.8 times, where 2.2 and 50,000 were asked. Each figure is the highest step that held. In the last run with guests a step of 38,180 had not, and in two of the others one of about 19,400.
+
+## Somebody else's attempts
+For half an hour, ten real proxies played a sale with a feed, watchers, a backup and its restore. The thresholds were lowered so that 600 operations a second invited guests.
+Each run drew six faults among kills, pauses, cuts, stutters, old and empty disks, and leaves. All 17 histories were right, with 7,000 to 27,000 guests at each run's busiest proxy.
+Reading the code found the census's fault above. Nine of the audit's scenarios found no wrong answer either, but made few guests or none.
+
 ## Before it is the default
-An hour of somebody's attempts to break it on real processes, three runs in turn of each row above, one block,
+The rest of an hour of such attempts, on recoveries and erasures above all. Three runs in turn with a feed and with a kill, one block,
 and the cost to idle homes on many machines.
 
 ## What can go then

@@ -52,6 +52,10 @@ Ten proxies in five regions, on a quiet machine of 32 cores, in turn. The script
 That window let the median task take a quarter longer than its best. For tasks of 190 ms that is a queue of up to 47 ms, and the sale stood in it.
 It now goes by the quickest tenth, allows 10 ms, and starts tasks evenly.
 
-**That change has not been measured on a quiet machine.** On three shared cores, with five proxies and 20,000 orders, the noise was larger than any difference.
-The sale's p99, alone and then beside the job, was 270 and 280 ms, and 36 and 108, with the old window. With an early form of the new one it was 93 and 109, and 108 and 183.
-Until it is, a `--rate` is what protects a sale: the script's 650 calls a second cost it 2 ms.
+| In turn, with every order checked | The refund, s | The sale's p50, ms | Its p99 |
+|---|---|---|---|
+| the old window, at beb09cb7 | 15.3, 15.7, 14.3 | 70 to 79 | 170, 166, 178 |
+| the new one, at 107e07dc | 23.5, 23.4, 20.6 | 56 to 58 | 116, 111, 107 |
+
+**So both goals are now missed.** The sale's p99 still rises by two thirds, and the job is 4.6 times as fast as the script, where five was asked. We kept the new window, since the sale matters more.
+A `--rate` is what protects a sale: the script's 650 calls a second cost it 2 ms.

@@ -104,6 +104,8 @@ The same shape and command, with seed 9802, on other hosts. Guest calls were off
 - **The event came apart, and stayed so.** Four minutes after the sale its counter was in Singapore, its first block in Jakarta and three others in Seoul. Only the lab's retries were running, about 1,900 checkouts a second, and `fletch where` for the counter was refused.
 
 **What is not known** is whether the code of 96c9bee0 would have held on these hosts. Nothing was run in turn, so a regression is not ruled out. Between the two, refused callers were asked back later, silent requests were sent again after 0.8 s, and dead voters were replaced sooner.
+One quiet machine shows none. There `fletch-lab holder --rate 21000 --kill` had a longest checkout of 1.8 to 1.9 s at 107e07dc, and of 2.1 to 2.4 s at 8ec7f463, whose runs lost far more to their host.
+One of the three newer runs still took 30 s to drain, which was not traced either.
 Either way an overload outlasted its cause. The simulator should be asked first: a holder at 70% of the sale's demand, whose links fill, and a kill. Placement should not move a rush's objects apart because their holder is slow.
 
 **The doubled sale was not played.** This fleet cost 407 core-hours. We wasted 111 of them: two machines of the load had not got their files, and we let the first try wait five minutes for them.
