@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/cli/offline"
 	"github.com/halden-market/fletch/internal/core/procedure"
+	"github.com/halden-market/fletch/internal/shell/targets"
 	"github.com/halden-market/fletch/library"
 )
 
@@ -96,14 +97,18 @@ func newDeploy() *cobra.Command {
 // noteAbsentModules tells of the names that the cluster could not check. The deploy has succeeded, whatever goes wrong here.
 func noteAbsentModules(ctx context.Context, c *client.Client, out *printer, name, source string) {
 	compiled, err := procedure.Compile(name, source)
-	if err != nil || !slices.ContainsFunc(compiled.Targets(), func(t procedure.Target) bool { return t.Module() != name }) {
+	if err != nil {
+		return
+	}
+	scheduled := targets.Of(name, source, compiled).Targets
+	if !slices.ContainsFunc(scheduled, func(t targets.Target) bool { return t.Module() != name }) {
 		return
 	}
 	deployed, err := c.Modules(ctx, false)
 	if err != nil {
 		return
 	}
-	for _, target := range compiled.Targets() {
+	for _, target := range scheduled {
 		if target.Module() != name && !slices.ContainsFunc(deployed, func(m client.ModuleInfo) bool { return m.Name == target.Module() }) {
 			out.note("%s schedules %s, which will fail while no module %s is deployed.", target.Pos, target.Name, target.Module())
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/golden/since"
 )
 
 const module = "github.com/halden-market/fletch/"
@@ -110,7 +111,7 @@ func (s *Sheet) fillStruct(value reflect.Value, seed uint64) {
 	s.inside = append(s.inside, value.Type())
 	var fields []string
 	for field, content := range value.Fields() {
-		if format.Encoded(field) && format.Since(field) <= s.Version {
+		if since.Encoded(field) && since.Field(field) <= s.Version {
 			fields = append(fields, strings.TrimSpace(fmt.Sprint(field.Name, " ", field.Type, " ", field.Tag.Get("json"))))
 			s.fill(content, 31*seed+uint64(len(fields)))
 		}

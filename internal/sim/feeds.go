@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // AddFeeds has change feeds created and read during a plan's faults.
@@ -111,7 +112,7 @@ func (ft *feedTrial) finish() error {
 		}
 		k.Paused = true
 		for _, gap := range k.Gaps {
-			if !c.atlas.IsLost(gap.Shelf) && (gap.Reason != changefeed.Dropped || k.feed.MaxBytes == roomyFeed) {
+			if !c.atlas.IsLost(gap.Shelf) && (gap.Reason != feedpage.Dropped || k.feed.MaxBytes == roomyFeed) {
 				return fmt.Errorf("%s has a gap that nothing explains: %+v", k.feed.Name, gap)
 			}
 		}

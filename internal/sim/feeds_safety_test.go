@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 func (s *feedStory) keepers() []*Machine {
@@ -217,7 +218,7 @@ func TestAStartAtSomeTimeHasAGapJustIfRecordsSinceAreGone(t *testing.T) {
 	for _, event := range []func(){func() {}, s.blackout, func() { s.wipeInTurn(s.atlas.Shelf(s.shelf).Voters) }, s.retire} {
 		event()
 		s.Advance(time.Minute)
-		s.finish(s.Consume(s.feed, ConsumerOptions{Since: before}), 1, changefeed.Dropped)
+		s.finish(s.Consume(s.feed, ConsumerOptions{Since: before}), 1, feedpage.Dropped)
 		s.finish(s.Consume(s.feed, ConsumerOptions{Since: between}), 1)
 	}
 }
@@ -229,7 +230,7 @@ func TestAStartAtSomeTimeHasAGapForARetiredShelfWhoseRecordsAreGone(t *testing.T
 	after := s.moment()
 	s.retire()
 	s.Advance(75 * time.Second)
-	s.finish(s.Consume(s.feed, ConsumerOptions{Since: before}), 0, changefeed.Dropped)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: before}), 0, feedpage.Dropped)
 	s.finish(s.Consume(s.feed, ConsumerOptions{Since: after}), 0)
 	s.finish(s.Consume(s.feed, ConsumerOptions{Since: changefeed.Oldest}), 0)
 }
@@ -243,7 +244,7 @@ func TestAStartFromBeforeItsFeedHasAGap(t *testing.T) {
 	s.Advance(time.Second)
 	s.write("osaka-1", 1)
 	s.finish(atOnce, 1)
-	s.finish(s.Consume(s.feed, ConsumerOptions{Since: before}), 1, changefeed.Dropped)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: before}), 1, feedpage.Dropped)
 }
 
 func TestARecoveryIsAGapJustForStartsBeforeIt(t *testing.T) {
@@ -256,10 +257,10 @@ func TestARecoveryIsAGapJustForStartsBeforeIt(t *testing.T) {
 	s.Advance(2 * changefeed.OfferEvery)
 	after := s.moment()
 	s.write("seoul-3", 1)
-	s.finish(s.Consume(s.feed, ConsumerOptions{Since: before}), 1, changefeed.Recovered)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: before}), 1, feedpage.Recovered)
 	t.Run("from the oldest", func(t *testing.T) {
 		s.t = t
-		s.finish(s.Consume(s.feed, ConsumerOptions{Since: changefeed.Oldest}), 1, changefeed.Recovered)
+		s.finish(s.Consume(s.feed, ConsumerOptions{Since: changefeed.Oldest}), 1, feedpage.Recovered)
 	})
 	t.Run("from a later time", func(t *testing.T) {
 		s.t = t
@@ -281,7 +282,7 @@ func TestACursorBeyondARewoundShelfHasAGapAtOnce(t *testing.T) {
 			k.cursor.Shelves[s.shelf-1].At = changefeed.Position{Next: 8, Sum: 1} // as after five that are lost
 			s.write("osaka-1", since)
 			s.Advance(time.Second)
-			s.finish(k, 3, changefeed.Rewound)
+			s.finish(k, 3, feedpage.Rewound)
 		})
 	}
 }

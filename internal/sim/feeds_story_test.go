@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // feedStory has a feed of all keys that start with "fed". Objects move to whoever writes them, and logs are soon shortened.
@@ -53,12 +54,12 @@ func (s *feedStory) sleeper(options ConsumerOptions) *Consumer {
 	return k
 }
 
-func (s *feedStory) finish(k *Consumer, leastChanges int, gaps ...changefeed.Reason) {
+func (s *feedStory) finish(k *Consumer, leastChanges int, gaps ...feedpage.Reason) {
 	s.t.Helper()
 	err := k.Finish()
 	s.require(err == nil, "%v", err)
 	s.require(k.Changes >= leastChanges, "the consumer has %d changes, and not %d", k.Changes, leastChanges)
-	s.require(slices.EqualFunc(k.Gaps, gaps, func(g changefeed.Gap, r changefeed.Reason) bool { return g.Reason == r }), "the gaps are %v, and not %v", k.Gaps, gaps)
+	s.require(slices.EqualFunc(k.Gaps, gaps, func(g feedpage.Gap, r feedpage.Reason) bool { return g.Reason == r }), "the gaps are %v, and not %v", k.Gaps, gaps)
 }
 
 func (s *feedStory) settle() {
@@ -238,7 +239,7 @@ func TestASlowConsumerGetsAGap(t *testing.T) {
 		s.require(m.FeedBytes() <= room, "%s has %d bytes", m, m.FeedBytes())
 	}
 	s.write("osaka-1", 1)
-	s.finish(k, 1, changefeed.Dropped)
+	s.finish(k, 1, feedpage.Dropped)
 	s.require(int(k.Gaps[0].Operations)+k.Changes == 501, "it has %d changes and %v", k.Changes, k.Gaps)
 }
 
@@ -253,7 +254,7 @@ func TestChangesLeaveTheDisksWithAgeOrWithTheirFeed(t *testing.T) {
 	s.require(kept(), "they are gone too soon")
 	s.Advance(15 * time.Second)
 	s.require(!kept(), "they are kept too long")
-	s.finish(k, 0, changefeed.Dropped)
+	s.finish(k, 0, feedpage.Dropped)
 
 	s.write("osaka-1", 5)
 	s.Advance(5 * time.Second)
@@ -304,12 +305,12 @@ func TestARecoveryLeavesAGap(t *testing.T) {
 	crashAll(s.voters[:3])
 	s.declareLost()
 	s.recoveryReport()
-	s.finish(k, 1, changefeed.Recovered)
+	s.finish(k, 1, feedpage.Recovered)
 	s.require(k.Snapshots == 2, "it has had %d snapshots", k.Snapshots)
 
 	s.feed = s.CreateFeed(atlas.Feed{Name: "later", Keep: time.Hour, MaxBytes: roomyFeed})
 	s.finish(s.Consume(s.feed, ConsumerOptions{Since: s.Wall()}), 0)
-	s.finish(s.Consume(s.feed, ConsumerOptions{Since: 1}), 0, changefeed.Dropped) // only for the time before the feed
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: 1}), 0, feedpage.Dropped) // only for the time before the feed
 }
 
 func isOfGroup(m wire.Message, id object.ShelfID) bool {

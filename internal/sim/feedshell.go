@@ -15,6 +15,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // feedFiles implements changefeed.Files. A power cut leaves the names as they are or as they were
@@ -250,7 +251,7 @@ func (m *Machine) FeedBytes() (bytes int) {
 }
 
 // makePage carries out a read. It never calls back if the process ends.
-func (p *process) makePage(read *changefeed.Read, done func(*changefeed.Page)) {
+func (p *process) makePage(read *feedpage.Read, done func(*feedpage.Page)) {
 	asks := read.Next()
 	if len(asks) == 0 {
 		done(read.Page())

@@ -25,6 +25,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/golden"
+	"github.com/halden-market/fletch/internal/golden/since"
 )
 
 // Replicas of different builds apply the same log. So every build must make the same
@@ -38,7 +39,7 @@ func TestGoldenLogsGiveTheSameStates(t *testing.T) {
 			return err
 		}
 		for field := range reflect.TypeFor[shelf.Change]().Fields() {
-			if _, err := os.Stat(logOf(dir, field.Name)); err != nil && max(format.Since(field), 1) == version {
+			if _, err := os.Stat(logOf(dir, field.Name)); err != nil && max(since.Field(field), 1) == version {
 				return fmt.Errorf("no log has a %s", field.Name)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 func TestTheFirstProxysClockDoesNotSetTheClustersPast(t *testing.T) {
@@ -34,7 +35,7 @@ func TestSlowClocksAfterAPowerCutHideNoChangeFromAConsumerWithARightOne(t *testi
 
 func TestAStartGetsAGapIfClocksWerePlainlySlowAfterAPowerCut(t *testing.T) {
 	s := newFeedStory(t, time.Hour, roomyFeed)
-	gapsFrom := func(since object.Millis) []changefeed.Gap {
+	gapsFrom := func(since object.Millis) []feedpage.Gap {
 		k := s.Consume(s.feed, ConsumerOptions{Since: since})
 		s.Advance(3 * time.Second)
 		return k.Gaps
@@ -64,7 +65,7 @@ const slowBy = time.Minute / 2
 func startWithSlowClocks(t *testing.T, stayedUp bool) {
 	s, since := changeUnderSlowClocks(t, stayedUp)
 	if !stayedUp {
-		since = changefeed.StartFor(since, object.Millis(slowBy.Milliseconds()))
+		since = feedpage.StartFor(since, object.Millis(slowBy.Milliseconds()))
 	}
 	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 1)
 }
@@ -123,7 +124,7 @@ func TestAStartFromBeforeTheRepairOfSlowClocksGetsAGap(t *testing.T) {
 			s, since := changeUnderSlowClocks(t, false)
 			repair(s)
 			s.Advance(5 * time.Second)
-			s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, changefeed.Dropped)
+			s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, feedpage.Dropped)
 			s.finish(s.Consume(s.feed, ConsumerOptions{Since: s.moment()}), 0)
 		})
 	}
@@ -140,7 +141,7 @@ func TestSmallStepsThatRepairSlowClocksAreAddedUp(t *testing.T) {
 				s.Advance(2 * time.Second)
 			}
 			s.Advance(5 * time.Second)
-			s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, changefeed.Dropped)
+			s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, feedpage.Dropped)
 			s.finish(s.Consume(s.feed, ConsumerOptions{Since: s.moment()}), 0)
 		})
 	}
@@ -159,7 +160,7 @@ func TestTheLastStepOfARepairInTwoGetsAGap(t *testing.T) {
 	since := s.moment()
 	s.write("seoul-1", 1)
 	repairTo(0)
-	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, changefeed.Dropped)
+	s.finish(s.Consume(s.feed, ConsumerOptions{Since: since}), 0, feedpage.Dropped)
 }
 
 func TestClocksThatSwayAreNoStepOfTheClustersTime(t *testing.T) {

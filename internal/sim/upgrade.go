@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/golden/since"
 )
 
 // All machines run the same code here, and only claim to be of different builds. So the simulator
@@ -54,7 +55,7 @@ func (c *Cluster) checkFormatOf(value any) {
 	if m, isMessage := value.(wire.Message); isMessage {
 		value = unwrapped(m)
 	}
-	if needed, name := format.Needed(value); needed > inUse {
+	if needed, name := since.Needed(value); needed > inUse {
 		violate("%s is used at cluster version %d, and needs %d", name, inUse, needed)
 	}
 }

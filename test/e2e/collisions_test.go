@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
+	"github.com/halden-market/fletch/internal/collide"
 	"github.com/halden-market/fletch/internal/core/procedure"
-	"github.com/halden-market/fletch/internal/core/procedure/collide"
 )
 
 // The token may call one ordinary procedure, on keys of its own, and has one call under way at a time.

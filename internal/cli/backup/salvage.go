@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/merge"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 )
 
@@ -39,7 +40,7 @@ type Losses struct {
 type salvage struct {
 	spool  *spool
 	newest *atlas.Atlas
-	best   map[object.ShelfID]*backup.Remnant
+	best   map[object.ShelfID]*merge.Remnant
 	erased *erasedCopies
 	// keptUntil has, for each shelf, the newest atlas of any folder with a replica of it.
 	keptUntil map[object.ShelfID]atlas.Version
@@ -57,7 +58,7 @@ func Salvage(ctx context.Context, dirs []string, read ReadFolder, dest Store) (*
 		return nil, nil, err
 	}
 	defer spool.close()
-	s := &salvage{spool: spool, best: map[object.ShelfID]*backup.Remnant{}, keptUntil: map[object.ShelfID]atlas.Version{}}
+	s := &salvage{spool: spool, best: map[object.ShelfID]*merge.Remnant{}, keptUntil: map[object.ShelfID]atlas.Version{}}
 	if s.erased, err = readErasures(dirs); err != nil {
 		return nil, nil, err
 	}
@@ -93,10 +94,10 @@ func (s *salvage) add(dir string, a *atlas.Atlas, replicas []replica.Saved) erro
 			continue
 		}
 		s.keptUntil[id] = max(s.keptUntil[id], a.Version)
-		if best := s.best[id]; best != nil && !backup.LogOf(saved).Outranks(best.Log) {
+		if best := s.best[id]; best != nil && !merge.LogOf(saved).Outranks(best.Log) {
 			continue
 		}
-		part, remnant, err := backup.Salvaged(saved, a.Past)
+		part, remnant, err := merge.Salvaged(saved, a.Past)
 		if err != nil {
 			return err
 		}
@@ -142,11 +143,11 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 			losses.Outdated = append(losses.Outdated, shelf.ID)
 		}
 	}
-	var remnants []*backup.Remnant
+	var remnants []*merge.Remnant
 	for _, id := range slices.Sorted(maps.Keys(s.best)) {
 		remnants = append(remnants, s.best[id])
 	}
-	whole := backup.NewSalvage(a, remnants)
+	whole := merge.NewSalvage(a, remnants)
 	losses.BlankBuckets = whole.BlankBuckets(a)
 	whole.Add(&backup.Summary{Highest: a.Restore.Floor, Used: a.Restore.Used})
 	// Any ID of the old cluster may have run on a lost disk, and left its effects on one that is here.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/merge"
 )
 
 // spool keeps the pages of all parts in one file that has no name, so that nothing is left
@@ -39,7 +40,7 @@ func (s *spool) add(page []byte) (extent, error) {
 	return at, err
 }
 
-func (s *spool) reader(pages []extent, progress *meter) backup.Reader {
+func (s *spool) reader(pages []extent, progress *meter) merge.Reader {
 	return func() (*backup.Page, error) {
 		page := &backup.Page{}
 		if len(pages) == 0 {

@@ -22,6 +22,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/merge"
 )
 
 const (
@@ -81,7 +82,7 @@ type taking struct {
 	parts   []*part
 
 	mu    sync.Mutex
-	whole backup.Whole
+	whole merge.Whole
 }
 
 // part is a shelf's. Only one goroutine at a time works on it.
@@ -111,7 +112,7 @@ func (t *taking) take(ctx context.Context, dest Store) (m *Manifest, err error) 
 // write merges the spooled parts into the store.
 func (t *taking) write(ctx context.Context, dest Store, cut client.Cut) (*Manifest, error) {
 	progress := newMeter(t.Progress, "writing", t.entries())
-	readers := make([]backup.Reader, len(t.parts))
+	readers := make([]merge.Reader, len(t.parts))
 	for i, p := range t.parts {
 		readers[i] = t.spool.reader(p.pages, progress)
 	}

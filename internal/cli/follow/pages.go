@@ -83,5 +83,18 @@ func (g *goal) find(ctx context.Context, c *client.Client, feed, cursor string) 
 
 func (g *goal) reached(cursor string) bool {
 	own, err := changefeed.DecodeCursor(cursor)
-	return err == nil && g.cursor.Load() != nil && own.Reaches(g.cursor.Load())
+	return err == nil && g.cursor.Load() != nil && reaches(own, g.cursor.Load())
+}
+
+// reaches reports whether a consumer has come as far as another of the same feed, on every shelf.
+func reaches(c, goal *changefeed.Cursor) bool {
+	if c.Feed != goal.Feed || c.Snapshot != nil || len(c.Shelves) < len(goal.Shelves) {
+		return false
+	}
+	for i, wanted := range goal.Shelves {
+		if p := c.Shelves[i]; !p.Over && (wanted.Over || p.At.Next < wanted.At.Next) {
+			return false
+		}
+	}
+	return true
 }

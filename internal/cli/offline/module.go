@@ -10,6 +10,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
+	"github.com/halden-market/fletch/internal/shell/targets"
 	"github.com/halden-market/fletch/library"
 )
 
@@ -19,6 +20,7 @@ type Module struct {
 	Name    string
 	path    string // empty for one of the library
 	bundled bool
+	targets targets.Module
 }
 
 // ReadSource returns what is deployed for a file: the file, with all that it loads.
@@ -64,7 +66,7 @@ func compile(name, source, path string) (*Module, error) {
 		return nil, err
 	}
 	// What it lacks itself is reported once, and not by each test that deploys it.
-	module := &Module{Module: compiled, Name: name, path: path, bundled: procedure.IsBundle(source)}
+	module := &Module{Module: compiled, Name: name, path: path, bundled: procedure.IsBundle(source), targets: targets.Of(name, source, compiled)}
 	return module, cmp.Or(compiled.CheckRules(), New(0).Deploy(module))
 }
 

@@ -45,7 +45,7 @@ func New(now object.Millis) *Cluster {
 
 // Deploy adds a module or replaces it, unless it names a procedure that is known to be missing.
 func (c *Cluster) Deploy(module *Module) error {
-	err := module.CheckTargets(func(name string) ([]string, bool) {
+	err := module.targets.CheckTargets(func(name string) ([]string, bool) {
 		if other := c.modules[name]; other != nil {
 			return other.Procedures(), true
 		}
@@ -54,7 +54,7 @@ func (c *Cluster) Deploy(module *Module) error {
 	if replaced := c.modules[module.Name]; replaced != nil {
 		for _, name := range slices.Sorted(maps.Keys(c.modules)) {
 			if name != module.Name {
-				err = cmp.Or(err, module.CheckKeeps(replaced.Procedures(), c.modules[name].Targets()))
+				err = cmp.Or(err, module.targets.CheckKeeps(replaced.Procedures(), c.modules[name].targets.Targets))
 			}
 		}
 	}

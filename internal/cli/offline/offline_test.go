@@ -3,18 +3,16 @@ package offline
 import (
 	"strings"
 	"testing"
-
-	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
 func TestADeployKeepsWhatAnotherModuleSchedules(t *testing.T) {
 	c := New(0)
 	deploy := func(name, source string) error {
-		compiled, err := procedure.Compile(name, source)
+		module, err := FromSource(name, source)
 		if err != nil {
 			return err
 		}
-		return c.Deploy(&Module{Module: compiled, Name: name})
+		return c.Deploy(module)
 	}
 	for name, source := range map[string]string{"a": "def f(objects, args, ctx): ctx.later(0, 'b.f', write = ['k'])", "b": "def f(objects, args): pass"} {
 		if err := deploy(name, source); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/merge"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
@@ -36,14 +37,14 @@ func announce(s *story.Stage, id string, notice time.Duration) atlas.Version {
 }
 
 // merge waits for the parts of a cut, and merges them whether or not they are of one moment.
-func merge(s *story.Stage, cut atlas.Version) (*backup.Whole, map[object.Key]string) {
+func merged(s *story.Stage, cut atlas.Version) (*merge.Whole, map[object.Key]string) {
 	s.T.Helper()
 	shelves, err := backup.Shelves(s.Atlas(), cut)
 	if err != nil {
 		s.T.Fatal(err)
 	}
-	whole, values := &backup.Whole{}, map[object.Key]string{}
-	var readers []backup.Reader
+	whole, values := &merge.Whole{}, map[object.Key]string{}
+	var readers []merge.Reader
 	for _, id := range shelves {
 		var part *backup.Part
 		s.Await(fmt.Sprint("the part of shelf ", id), func() bool {
@@ -71,7 +72,7 @@ func merge(s *story.Stage, cut atlas.Version) (*backup.Whole, map[object.Key]str
 // expectParts compares some values of a cut whose markers fit together, though the shelves may not have met.
 func expectParts(s *story.Stage, cut atlas.Version, want map[object.Key]string) {
 	s.T.Helper()
-	_, values := merge(s, cut)
+	_, values := merged(s, cut)
 	for key, value := range want {
 		if values[key] != value {
 			s.T.Errorf("the cut has %s as %q, want %q", key, values[key], value)
@@ -453,7 +454,7 @@ func TestACutThatLacksAnObjectOrABucketIsAnError(t *testing.T) {
 		"some buckets": {127, nil},
 		"all buckets":  {0, []backup.Entry{{Key: key, Value: []byte("1")}}},
 	} {
-		var whole backup.Whole
+		var whole merge.Whole
 		summary := &backup.Summary{}
 		for n := range c.buckets {
 			summary.Buckets = append(summary.Buckets, backup.BucketCopy{ID: object.BucketID{Region: "osaka", Number: uint16(n)}})
@@ -464,7 +465,7 @@ func TestACutThatLacksAnObjectOrABucketIsAnError(t *testing.T) {
 			c.entries = nil
 			return page, nil
 		}
-		if whole.Merge([]backup.Reader{read}, func(*backup.Entry) error { return nil }) == nil {
+		if whole.Merge([]merge.Reader{read}, func(*backup.Entry) error { return nil }) == nil {
 			t.Errorf("a cut without %s passes for whole", name)
 		}
 	}

@@ -88,7 +88,7 @@ func (s *Store) vouches(st *stream, keeper object.ProxyID) bool {
 
 // mostHave reports whether most of a stream's keepers have vouched for some records after a round. This proxy is never among those.
 func (s *Store) mostHave(a *atlas.Atlas, st *stream, records spans, after round) bool {
-	all, count := keepers(a, st.id.Shelf), 0
+	all, count := Keepers(a, st.id.Shelf), 0
 	for _, id := range all {
 		if v := st.copies[id]; s.vouches(st, id) && v.at > after && len(records.without(v.has...)) == 0 {
 			count++
@@ -104,7 +104,7 @@ func (s *Store) maySpare(a *atlas.Atlas, seg *segment) bool {
 
 // allHaveLongHad reports whether a stream that this proxy does not keep may be discarded.
 func (s *Store) allHaveLongHad(a *atlas.Atlas, st *stream) bool {
-	return s.mostHave(a, st, st.held, 0) && !slices.ContainsFunc(keepers(a, st.id.Shelf), func(id object.ProxyID) bool {
+	return s.mostHave(a, st, st.held, 0) && !slices.ContainsFunc(Keepers(a, st.id.Shelf), func(id object.ProxyID) bool {
 		return !s.vouches(st, id) || s.round < st.copies[id].since+spareFor
 	})
 }
@@ -121,7 +121,7 @@ func (s *Store) young(st *stream) bool { return st.born != 0 && s.round < st.bor
 // refuses reports whether a shelf must make no more records for now.
 func (s *Store) refuses(a *atlas.Atlas, id StreamID) bool {
 	st := s.streams[id]
-	return st != nil && (s.stuck(a, st) || slices.ContainsFunc(keepers(a, id.Shelf), func(keeper object.ProxyID) bool {
+	return st != nil && (s.stuck(a, st) || slices.ContainsFunc(Keepers(a, id.Shelf), func(keeper object.ProxyID) bool {
 		return st.copies[keeper].stuck && s.round <= st.copies[keeper].at+vouchLasts
 	}))
 }
@@ -149,7 +149,7 @@ func (s *Store) settled(a *atlas.Atlas, self object.ProxyID) bool {
 		return false
 	}
 	return !slices.ContainsFunc(s.kept(a), func(st *stream) bool {
-		return len(st.owed) > 0 || !s.young(st) && slices.ContainsFunc(keepers(a, st.id.Shelf), func(id object.ProxyID) bool {
+		return len(st.owed) > 0 || !s.young(st) && slices.ContainsFunc(Keepers(a, st.id.Shelf), func(id object.ProxyID) bool {
 			return id != self && a.Proxy(id).State == atlas.Up && !s.vouches(st, id)
 		})
 	})

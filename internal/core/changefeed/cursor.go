@@ -54,32 +54,7 @@ func DecodeCursor(text string) (*Cursor, error) {
 	return c, nil
 }
 
-// Reaches reports whether a consumer has come as far as another of the same feed, on every shelf.
-func (c *Cursor) Reaches(goal *Cursor) bool {
-	if c.Feed != goal.Feed || c.Snapshot != nil || len(c.Shelves) < len(goal.Shelves) {
-		return false
-	}
-	for i, wanted := range goal.Shelves {
-		if p := c.Shelves[i]; !p.Over && (wanted.Over || p.At.Next < wanted.At.Next) {
-			return false
-		}
-	}
-	return true
-}
-
 // InSnapshot reports whether the next page belongs to a snapshot.
 func (c *Cursor) InSnapshot() bool {
 	return c.Snapshot != nil && (!c.Snapshot.Surveyed || slices.ContainsFunc(c.Shelves, func(p Progress) bool { return p.Copying }))
-}
-
-// extended returns a copy that has all of an atlas's shelves.
-func (c *Cursor) extended(a *atlas.Atlas) *Cursor {
-	next := *c
-	next.Shelves = make([]Progress, max(len(c.Shelves), len(a.Shelves)))
-	copy(next.Shelves, c.Shelves)
-	next.Snapshot = nil
-	if c.InSnapshot() {
-		next.Snapshot = new(*c.Snapshot)
-	}
-	return &next
 }

@@ -25,13 +25,8 @@
 // # Reading
 //
 // A Cursor has a number for each shelf. Since any keeper can serve from there, a failover or the loss of a region
-// does not disturb it. Any proxy makes a page, by asking the nearest keeper of each stream, and the others
-// if that one cannot help (read.go). It calls records lost only if every keeper that may have them denies it.
-// It can show that a consumer has all that was confirmed before it asked (ends.go).
-// A start at some time has a gap unless a keeper can show that nothing since is missing (horizon.go).
-// A shelf's records come in order. Those of different shelves do not, so a consumer orders a key's changes by version.
-//
-// A snapshot is read from the parts of a cut, as a backup is (snapshot.go).
+// does not disturb it. A Keeper answers the questions of package feedpage, which makes consumers' pages.
+// It can show that a consumer has all that was confirmed before it asked (ends.go), and that nothing since some time is missing (horizon.go).
 //
 // The package starts no goroutine, reads no clock, and reaches the disk only through Files. The simulator runs all of it.
 package changefeed

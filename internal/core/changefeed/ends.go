@@ -19,14 +19,15 @@ const ProofPatience = time.Second
 // Proofs has, for each shelf whose end has been proved, an atlas that knows where its objects have gone.
 type Proofs map[object.ShelfID]atlas.Version
 
-func (q *Question) needsProofs() bool { return q.Kind == Records && q.Since == Now }
+// NeedsProofs reports whether only a proved end will do.
+func (q *Question) NeedsProofs() bool { return q.Kind == Records && q.Since == Now }
 
 // ToProve lists the shelves whose ends must be proved before a question is answered.
 func (k *Keeper) ToProve(q *Question) (shelves []object.ShelfID) {
 	k.store.locked(func() {
 		for _, h := range k.store.heads {
 			wanted := func(w Want) bool { return h.Stream == StreamID{q.Feed, w.Shelf} }
-			if q.needsProofs() && h.Leads && slices.ContainsFunc(q.Wants, wanted) {
+			if q.NeedsProofs() && h.Leads && slices.ContainsFunc(q.Wants, wanted) {
 				shelves = append(shelves, h.Stream.Shelf)
 			}
 		}
@@ -38,7 +39,7 @@ func (k *Keeper) ToProve(q *Question) (shelves []object.ShelfID) {
 func (p Proofs) Limit(q *Question, answer *Answer) *Answer {
 	for i := range answer.Batches {
 		b, proof := &answer.Batches[i], p[q.Wants[i].Shelf]
-		if q.needsProofs() && b.Status == AtLeadersEnd && proof == 0 {
+		if q.NeedsProofs() && b.Status == AtLeadersEnd && proof == 0 {
 			b.Status = AtEnd
 		}
 		answer.Atlas = max(answer.Atlas, proof)

@@ -83,7 +83,7 @@ type Pace struct {
 // Progress is how far a consumer has come with one shelf.
 type Progress struct {
 	At Position
-	// Over is set once nothing more can come. At is then the shelf's end (over.go).
+	// Over is set once nothing more can come. At is then the shelf's end (feedpage/over.go).
 	Over bool
 	// Appetite is the binary logarithm of the bytes that are worth asking for.
 	Appetite uint8

@@ -18,8 +18,8 @@ import (
 //
 // Each of these stays true whatever becomes of the feed's limits. So a horizon that is lost costs a needless gap, and never hides one.
 
-// endless is the length of a lost shelf's stream, since nobody knows how far it had come.
-const endless = math.MaxUint64
+// Endless is the length of a lost shelf's stream, since nobody knows how far it had come.
+const Endless = math.MaxUint64
 
 // horizonName is that of an empty file. Builds that know no horizons pass over it.
 const horizonName = "%d-%d-%d-%d.horizon"
@@ -33,13 +33,13 @@ func horizonNamed(name string) (id StreamID, h Horizon, ok bool) {
 	return id, h, err == nil && h.name(id) == name
 }
 
-// finalLength is that of a stream whose shelf has retired or been recovered, and otherwise 0.
-func finalLength(a *atlas.Atlas, id StreamID) uint64 {
+// FinalLength is that of a stream whose shelf has retired or been recovered, and otherwise 0.
+func FinalLength(a *atlas.Atlas, id StreamID) uint64 {
 	switch s := a.Shelf(id.Shelf); {
 	case s == nil || s.Recovering():
 		return 0
 	case s.State == atlas.Lost:
-		return endless
+		return Endless
 	default:
 		return s.Remains.Length(id.Feed)
 	}

@@ -2,13 +2,15 @@ package changefeed
 
 import (
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
 )
+
+// MaxPageBytes is the most that a page may be asked to have.
+const MaxPageBytes = 16 << 20
 
 // Keeper is a proxy's part in the feeds: it answers questions from its store and its parts, and repairs the stores of others.
 // Any goroutine may use it.
@@ -85,9 +87,9 @@ func (k *Keeper) serve(a *atlas.Atlas, q *Question, w *Want, now object.Millis) 
 	}
 }
 
-// keepers lists the proxies that should have a shelf's records.
-func keepers(a *atlas.Atlas, id object.ShelfID) []object.ProxyID {
-	for s := range lineage(a, id) {
+// Keepers lists the proxies that should have a shelf's records.
+func Keepers(a *atlas.Atlas, id object.ShelfID) []object.ProxyID {
+	for s := range Lineage(a, id) {
 		if !s.Ended() {
 			return s.Voters
 		}
@@ -95,8 +97,8 @@ func keepers(a *atlas.Atlas, id object.ShelfID) []object.ProxyID {
 	return nil
 }
 
-// lineage yields a shelf and its successors, as far as one that has not ended.
-func lineage(a *atlas.Atlas, id object.ShelfID) iter.Seq[*atlas.Shelf] {
+// Lineage yields a shelf and its successors, as far as one that has not ended.
+func Lineage(a *atlas.Atlas, id object.ShelfID) iter.Seq[*atlas.Shelf] {
 	return func(yield func(*atlas.Shelf) bool) {
 		for hops, s := 0, a.Shelf(id); s != nil && hops < len(a.Shelves); hops, s = hops+1, a.Shelf(s.Successor) {
 			if !yield(s) || !s.Ended() {
@@ -104,21 +106,4 @@ func lineage(a *atlas.Atlas, id object.ShelfID) iter.Seq[*atlas.Shelf] {
 			}
 		}
 	}
-}
-
-// sources lists the proxies that may have a shelf's records: its keepers, those that were so lately, and those that wait to leave.
-func sources(a *atlas.Atlas, id object.ShelfID) (ids []object.ProxyID) {
-	for s := range lineage(a, id) {
-		ids = append(append(ids, s.Voters...), s.Former...)
-		if s.Remains != nil {
-			ids = append(ids, s.Remains.Voters...)
-		}
-	}
-	for i := range a.Proxies {
-		if a.Proxies[i].State == atlas.Leaving {
-			ids = append(ids, a.Proxies[i].ID)
-		}
-	}
-	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id object.ProxyID) bool { return a.Proxy(id).State == atlas.Removed })
 }

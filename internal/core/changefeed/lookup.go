@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -9,6 +10,12 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+)
+
+// The times from which a consumer gets all that is kept, and only what is yet to come.
+const (
+	Oldest object.Millis = 0
+	Now    object.Millis = math.MaxInt64
 )
 
 // maxScanned bounds the work for one want whose filter picks little.
@@ -180,7 +187,7 @@ func (s *Store) beyond(id StreamID, at Position) (Status, Position) {
 // seek answers a want of a position: that of the first record which is dated at or after some time, or else of the end.
 // It says Skipped unless it can show that all records before that are older.
 func (s *Store) seek(a *atlas.Atlas, id StreamID, since object.Millis) Batch {
-	from, known := s.seekRoughly(id, since, finalLength(a, id))
+	from, known := s.seekRoughly(id, since, FinalLength(a, id))
 	if !known {
 		return Batch{Status: Lacking}
 	}
@@ -192,7 +199,7 @@ func (s *Store) seek(a *atlas.Atlas, id StreamID, since object.Millis) Batch {
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if since == Oldest && from == endless { // the oldest that the feed should have
+	if since == Oldest && from == Endless { // the oldest that the feed should have
 		since = max(s.past-keep(a.Feed(id.Feed)), 1)
 	}
 	switch st := s.streams[id]; {
@@ -226,7 +233,7 @@ func (s *Store) seekRoughly(id StreamID, since object.Millis, final uint64) (fro
 	defer s.mu.Unlock()
 	head, known := s.head(id)
 	st := s.streams[id]
-	if st == nil || len(st.held) == 0 || final == endless {
+	if st == nil || len(st.held) == 0 || final == Endless {
 		return max(head.Length, final), known || final > 0
 	}
 	from = max(head.Length, final, st.held[len(st.held)-1].End)

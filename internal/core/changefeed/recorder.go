@@ -6,7 +6,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/patch"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/traffic"
 )
@@ -40,8 +39,7 @@ func (r *Recorder) add(id object.ShelfID, stream *shelf.Stream, p *shelf.Publica
 		}
 		names = append(names, w.Key...)
 		old := w.Before.JSON
-		head := patch.CommonHead(old, w.After.JSON)
-		tail := patch.CommonTail(old[head:], w.After.JSON[head:])
+		head, tail := shelf.CommonEnds(old, w.After.JSON)
 		r.record.Changes = append(r.record.Changes, Change{
 			Key: names[len(names)-len(w.Key):], Version: w.After.Version, Previous: w.Before.Version,
 			Value: w.After.JSON, Replaced: old[head : len(old)-tail], Head: head, Tail: tail,

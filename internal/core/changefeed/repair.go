@@ -46,7 +46,7 @@ func (k *Keeper) Offers(a *atlas.Atlas, now object.Millis) []Ask {
 	questions := map[object.ProxyID]*Question{}
 	offers, round := k.store.beginRound(a, k.self, now)
 	for _, offer := range offers {
-		for _, id := range keepers(a, offer.Stream.Shelf) {
+		for _, id := range Keepers(a, offer.Stream.Shelf) {
 			if id == k.self || a.Proxy(id).State != atlas.Up {
 				continue
 			}
@@ -56,14 +56,15 @@ func (k *Keeper) Offers(a *atlas.Atlas, now object.Millis) []Ask {
 			questions[id].Offers = append(questions[id].Offers, offer)
 		}
 	}
-	asks := inOrder(questions)
+	asks := InOrder(questions)
 	for i := range asks {
 		asks[i].round = round
 	}
 	return asks
 }
 
-func inOrder(questions map[object.ProxyID]*Question) (asks []Ask) {
+// InOrder lists some questions by the IDs of their proxies.
+func InOrder(questions map[object.ProxyID]*Question) (asks []Ask) {
 	for _, id := range slices.Sorted(maps.Keys(questions)) {
 		asks = append(asks, Ask{To: id, Question: questions[id]})
 	}
@@ -77,13 +78,13 @@ func (s *Store) beginRound(a *atlas.Atlas, self object.ProxyID, now object.Milli
 	s.inherit(a, self)
 	for _, st := range s.sorted() {
 		head, replicates := s.head(st.id)
-		keeps := slices.Contains(keepers(a, st.id.Shelf), self)
+		keeps := slices.Contains(Keepers(a, st.id.Shelf), self)
 		if keeps {
 			st.keptIn = s.round
 		} else {
 			st.offerEnd = 0 // its replica may never come further
 		}
-		st.length = max(st.length, head.Length, finalLength(a, st.id))
+		st.length = max(st.length, head.Length, FinalLength(a, st.id))
 		if s.mostHave(a, st, st.offeredOwed, max(s.round, 2)-2) {
 			st.owed = st.owed.without(st.offeredOwed...)
 		}
@@ -125,7 +126,7 @@ func (st *stream) offer(a *atlas.Atlas) Offer {
 func (s *Store) inherit(a *atlas.Atlas, self object.ProxyID) {
 	for i := range a.Shelves {
 		for _, feed := range a.Feeds {
-			if id := (StreamID{feed.ID, a.Shelves[i].ID}); finalLength(a, id) > 0 && slices.Contains(keepers(a, id.Shelf), self) {
+			if id := (StreamID{feed.ID, a.Shelves[i].ID}); FinalLength(a, id) > 0 && slices.Contains(Keepers(a, id.Shelf), self) {
 				s.stream(id)
 			}
 		}
@@ -184,7 +185,7 @@ func (k *Keeper) accept(from object.ProxyID, gift *Gift, now object.Millis) {
 // consider replies to an offer.
 func (k *Keeper) consider(a *atlas.Atlas, from object.ProxyID, offer *Offer, now object.Millis) Reply {
 	id := offer.Stream
-	if a.Feed(id.Feed) == nil || !slices.Contains(keepers(a, id.Shelf), k.self) {
+	if a.Feed(id.Feed) == nil || !slices.Contains(Keepers(a, id.Shelf), k.self) {
 		return Reply{}
 	}
 	reply := k.store.reply(a, offer)

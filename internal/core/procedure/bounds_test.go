@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halden-market/fletch/internal/collide"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/procedure/collide"
 )
 
 // The sizes here are kept small, so that a failure does not take the test's process along.

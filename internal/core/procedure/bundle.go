@@ -100,6 +100,15 @@ type parsed struct {
 	text string
 }
 
+// Parse returns the files of a source that compiles, each after those that it loads.
+func Parse(name, source string) (files []*syntax.File) {
+	trees, _ := parseSource(name, source)
+	for _, tree := range trees {
+		files = append(files, tree.File)
+	}
+	return files
+}
+
 // parseSource parses all the files of a source, and puts each after those that it loads.
 func parseSource(name, source string) ([]parsed, error) {
 	files, err := split(name, source)

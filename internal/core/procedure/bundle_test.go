@@ -75,36 +75,31 @@ func TestWhatCannotBeLoaded(t *testing.T) {
 		chain = append(chain, fmt.Sprint(i, ".star"), fmt.Sprintf("load('%d.star', y = 'x')\nx = y", i+1))
 	}
 	for want, files := range map[string][]string{
-		"m.star:1:1: a.star: file does not exist":   {"m.star", "load('a.star', 'x')"},
-		"a.star:1:1: a.star and m.star load each":   {"m.star", "load('a.star', 'x')", "a.star", "load('m.star', 'y')"},
-		`a.star does not define "y"`:                {"m.star", "load('a.star', 'y')", "a.star", "x = 1"},
-		`a.star does not define "$made"`:            {"m.star", "load('a.star', y = '$made')", "a.star", "x = [1][:]"},
-		`b.star does not define "x"`:                {"m.star", "load('b.star', 'x')", "b.star", "load('a.star', 'x')", "a.star", "x = 1"},
-		"not exported":                              {"m.star", "load('a.star', '_x')", "a.star", "_x = 1"},
-		"a path from this file's folder":            {"m.star", "load('/a.star', 'x')"},
-		`like "lib/money.star"`:                     {"m.star", "load('notes.txt', 'x')", "notes.txt", "x = 1"},
-		"within a function":                         {"m.star", "def f():\n    load('a.star', 'x')"},
-		"a.star:1:5: undefined: y":                  {"m.star", "load('a.star', 'x')\ny = 1", "a.star", "x = y"},
-		"a.star:2:11: allow_read belongs":           {"m.star", "load('a.star', 'x')", "a.star", "x = 1\nallow_read('**')"},
-		"would begin another file":                  {"m.star", "load('a.star', 'x')", "a.star", "x = '''\n-- b.star --\n'''"},
-		"needs a name":                              {"my shop.star", "load('a.star', 'x')", "a.star", "x = 1"},
-		"at most 32 files":                          chain,
-		"at most 256 functions":                     {"m.star", "load('a.star', 'g0')\n" + functions("f"), "a.star", functions("g")},
-		"at most 262144 bytes":                      {"m.star", "load('a.star', 'x')\n#" + strings.Repeat(" ", 150000), "a.star", "x = 1 #" + strings.Repeat(" ", 150000)},
-		"steps is used up":                          {"m.star", "load('a.star', y = 'x')\n" + spin, "a.star", spin},
-		"a.star:1:5: later: module m has no proced": {"m.star", "load('a.star', y = 'x')\ndef f(o, a, ctx): ctx.later(0, y)", "a.star", "x = 'm.g'"},
-		"a.star:1:26: later":                        {"m.star", "load('a.star', 'x')", "a.star", "def x(ctx): ctx.later(0, 'm.x')"},
-		"has a.star twice":                          {"m.star", "-- m.star --\n-- a.star --\n-- a.star --\n"},
-		"nothing loads":                             {"m.star", "-- m.star --\n-- a.star --\n"},
-		"cannot have a file named":                  {"m.star", "-- m.star --\n-- ./a.star --\n"},
-		"the source lacks b.star":                   {"m.star", "-- m.star --\nload('b.star', 'x')\n-- a.star --\n"},
+		"m.star:1:1: a.star: file does not exist": {"m.star", "load('a.star', 'x')"},
+		"a.star:1:1: a.star and m.star load each": {"m.star", "load('a.star', 'x')", "a.star", "load('m.star', 'y')"},
+		`a.star does not define "y"`:              {"m.star", "load('a.star', 'y')", "a.star", "x = 1"},
+		`a.star does not define "$made"`:          {"m.star", "load('a.star', y = '$made')", "a.star", "x = [1][:]"},
+		`b.star does not define "x"`:              {"m.star", "load('b.star', 'x')", "b.star", "load('a.star', 'x')", "a.star", "x = 1"},
+		"not exported":                            {"m.star", "load('a.star', '_x')", "a.star", "_x = 1"},
+		"a path from this file's folder":          {"m.star", "load('/a.star', 'x')"},
+		`like "lib/money.star"`:                   {"m.star", "load('notes.txt', 'x')", "notes.txt", "x = 1"},
+		"within a function":                       {"m.star", "def f():\n    load('a.star', 'x')"},
+		"a.star:1:5: undefined: y":                {"m.star", "load('a.star', 'x')\ny = 1", "a.star", "x = y"},
+		"a.star:2:11: allow_read belongs":         {"m.star", "load('a.star', 'x')", "a.star", "x = 1\nallow_read('**')"},
+		"would begin another file":                {"m.star", "load('a.star', 'x')", "a.star", "x = '''\n-- b.star --\n'''"},
+		"needs a name":                            {"my shop.star", "load('a.star', 'x')", "a.star", "x = 1"},
+		"at most 32 files":                        chain,
+		"at most 256 functions":                   {"m.star", "load('a.star', 'g0')\n" + functions("f"), "a.star", functions("g")},
+		"at most 262144 bytes":                    {"m.star", "load('a.star', 'x')\n#" + strings.Repeat(" ", 150000), "a.star", "x = 1 #" + strings.Repeat(" ", 150000)},
+		"steps is used up":                        {"m.star", "load('a.star', y = 'x')\n" + spin, "a.star", spin},
+		"has a.star twice":                        {"m.star", "-- m.star --\n-- a.star --\n-- a.star --\n"},
+		"nothing loads":                           {"m.star", "-- m.star --\n-- a.star --\n"},
+		"cannot have a file named":                {"m.star", "-- m.star --\n-- ./a.star --\n"},
+		"the source lacks b.star":                 {"m.star", "-- m.star --\nload('b.star', 'x')\n-- a.star --\n"},
 	} {
 		source, err := bundleOf(files...)
 		if err == nil {
-			var module *Module
-			if module, err = Compile("m", source); err == nil {
-				err = module.CheckTargets(nil)
-			}
+			_, err = Compile("m", source)
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, and got %v", want, err)

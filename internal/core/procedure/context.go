@@ -183,7 +183,7 @@ func (c *context) callOf(name string, arguments starlark.Value) (*object.Call, e
 
 // callNamed can tell only of this module whether it has a procedure, and what its signature is. Another may be deployed by the time the call is due.
 func (c *context) callNamed(name string) (call *object.Call, declared *Signature, err error) {
-	module, function, err := splitName(strings.Clone(name))
+	module, function, err := SplitName(strings.Clone(name))
 	switch {
 	case err != nil:
 		return nil, nil, err
@@ -196,7 +196,8 @@ func (c *context) callNamed(name string) (call *object.Call, declared *Signature
 	return &object.Call{Module: module, Function: function}, declared, nil
 }
 
-func splitName(name string) (module, function string, err error) {
+// SplitName takes apart the name that ctx.later is given.
+func SplitName(name string) (module, function string, err error) {
 	module, function, _ = strings.Cut(name, ".")
 	if !isName(module) || !isName(function) {
 		return "", "", fmt.Errorf("a procedure is named like module.function, not %.80q", name)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/procedure/collide"
+	"github.com/halden-market/fletch/internal/collide"
 	"github.com/halden-market/fletch/internal/shell/clock"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"go.starlark.net/starlark"
 
-	"github.com/halden-market/fletch/internal/core/procedure/collide"
+	"github.com/halden-market/fletch/internal/collide"
 )
 
 // hostile values are cheap to make, and each is the worst input of something.

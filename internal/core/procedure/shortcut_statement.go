@@ -211,7 +211,7 @@ func (t translator) while(stmt *syntax.WhileStmt) statement {
 
 // variable is the place of a function's own variable, or nil if the expression is none.
 func (t translator) variable(expr syntax.Expr) *value {
-	if id, is := unparen(expr).(*syntax.Ident); is {
+	if id, is := Unparen(expr).(*syntax.Ident); is {
 		if binding := id.Binding.(*resolve.Binding); binding.Scope == resolve.Local {
 			return &t.routine.variables[binding.Index]
 		}
@@ -224,7 +224,7 @@ type assignment func(value) bool
 
 func (t translator) assignment(target syntax.Expr) assignment {
 	s := t.shortcut
-	switch e := unparen(target).(type) {
+	switch e := Unparen(target).(type) {
 	case *syntax.Ident: // a function can bind only its own variables
 		variable := t.variable(e)
 		return func(v value) bool {

@@ -1,9 +1,8 @@
 package shelf
 
 import (
+	"bytes"
 	"slices"
-
-	"github.com/halden-market/fletch/internal/core/patch"
 )
 
 // Most writes change a small part of a value, and every byte of an entry is sent
@@ -14,8 +13,7 @@ const worthKeeping = 32
 
 // Shorten cuts from a write of a whole value the ends that it shares with the old one.
 func (w *Write) Shorten(old []byte) {
-	head := patch.CommonHead(old, w.Value)
-	tail := patch.CommonTail(old[head:], w.Value[head:])
+	head, tail := CommonEnds(old, w.Value)
 	w.whole = w.Value
 	if head+tail >= worthKeeping {
 		w.Value = w.Value[head : len(w.Value)-tail]
@@ -53,4 +51,36 @@ func (w *Write) over(old []byte) []byte {
 		return w.whole
 	}
 	return slices.Concat(old[:w.Head], w.Value, old[len(old)-w.Tail:])
+}
+
+// CommonEnds measures the beginning that two values share, and the end that their rests do.
+func CommonEnds(a, b []byte) (head, tail int) {
+	head = CommonHead(a, b)
+	return head, CommonTail(a[head:], b[head:])
+}
+
+const stride = 32 // bytes compared at once
+
+// CommonHead is the length of the beginning that two values share.
+func CommonHead(a, b []byte) (n int) {
+	most := min(len(a), len(b))
+	for n+stride <= most && bytes.Equal(a[n:n+stride], b[n:n+stride]) {
+		n += stride
+	}
+	for n < most && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// CommonTail is the length of the end that two values share.
+func CommonTail(a, b []byte) (n int) {
+	most := min(len(a), len(b))
+	for n+stride <= most && bytes.Equal(a[len(a)-n-stride:len(a)-n], b[len(b)-n-stride:len(b)-n]) {
+		n += stride
+	}
+	for n < most && a[len(a)-n-1] == b[len(b)-n-1] {
+		n++
+	}
+	return n
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/feedpage"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/feeds"
@@ -29,11 +30,11 @@ type quietFeed struct {
 	ended chan error
 }
 
-func (f quietFeed) Page(_ context.Context, r feeds.Request) (*changefeed.Page, func(), error) {
+func (f quietFeed) Page(_ context.Context, r feeds.Request) (*feedpage.Page, func(), error) {
 	f.began <- true
 	<-r.Wanted.Done()
 	f.ended <- r.Wanted.Err()
-	return &changefeed.Page{Cursor: changefeed.NewCursor(r.Feed, r.Filter)}, func() {}, nil
+	return &feedpage.Page{Cursor: changefeed.NewCursor(r.Feed, r.Filter)}, func() {}, nil
 }
 
 func TestAWaitingReadOfAFeedEndsWithItsConnection(t *testing.T) {

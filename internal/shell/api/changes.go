@@ -7,8 +7,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/patch"
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/shell/patch"
 )
 
 // A stream may ask for changes. It then gets a patch from the state that it was last sent, in place of

@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
@@ -28,7 +29,7 @@ const (
 
 // FeedPager is feeds.Service.
 type FeedPager interface {
-	Page(context.Context, feeds.Request) (_ *changefeed.Page, release func(), _ error)
+	Page(context.Context, feeds.Request) (_ *feedpage.Page, release func(), _ error)
 	Date() object.Millis
 	Sizes() map[atlas.Version]int64
 }
@@ -69,7 +70,7 @@ func (s *Server) readFeed(x *exchange) *problem.Problem {
 	page, release, err := s.config.Feeds.Page(ctx, request)
 	defer release()
 	switch {
-	case errors.Is(err, changefeed.ErrExpired):
+	case errors.Is(err, feedpage.ErrExpired):
 		return problem.SnapshotExpired.Because("%v: start again from a new one", err)
 	case errors.Is(err, feeds.ErrBusy):
 		return problem.Overloaded.Because("%v", err)
@@ -79,7 +80,7 @@ func (s *Server) readFeed(x *exchange) *problem.Problem {
 	return s.answerPage(x, page, spec.PreviousValues)
 }
 
-func (s *Server) answerPage(x *exchange, page *changefeed.Page, previousValues bool) *problem.Problem {
+func (s *Server) answerPage(x *exchange, page *feedpage.Page, previousValues bool) *problem.Problem {
 	encoded, err := feeds.EncodePage(page, previousValues, func(bytes int) bool {
 		return bytes <= admit.SmallAnswer || s.answers.Admit(x.Connection, x.audience(), bytes, time.Now())
 	})

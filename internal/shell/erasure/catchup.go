@@ -13,6 +13,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // The atlas drops an erasure once every proxy has said that it has done it. So a proxy misses none while it runs.
@@ -143,7 +144,7 @@ func (s *Service) Mask(records []byte) []byte {
 func (s *Service) latestDate() object.Millis { return max(s.Now(), s.Feeds.Past()) + wrongLead }
 
 // MaskPage takes all erased values out of a page that is about to leave.
-func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
+func (s *Service) MaskPage(ctx context.Context, page *feedpage.Page) error {
 	if !s.hasCaughtUp() && everErased(s.Proxy.Atlas()) {
 		select {
 		case <-s.caughtUp:
@@ -156,7 +157,7 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 	begun := s.Proxy.Atlas().Erasures // the keepers may have yet to rewrite their files, and never rewrite a cut
 	if cut := page.Cursor.Snapshot; page.Snapshot {
 		if cut.Cut < l.Forgotten {
-			return changefeed.ErrExpired
+			return feedpage.ErrExpired
 		}
 		mask, doubtful = l.maskOfCut(cut.Cut), l.doubtfulInCut(cut.Cut)
 		begun = slices.DeleteFunc(slices.Clone(begun), func(e atlas.Erasure) bool { return e.ID < cut.Cut })
@@ -165,7 +166,7 @@ func (s *Service) MaskPage(ctx context.Context, page *changefeed.Page) error {
 	for i, records := range page.Records {
 		page.Records[i] = mask.Apply(underWay.Apply(records))
 		if !bytes.Equal(doubtful.Apply(page.Records[i]), page.Records[i]) {
-			return changefeed.ErrExpired
+			return feedpage.ErrExpired
 		}
 	}
 	return nil

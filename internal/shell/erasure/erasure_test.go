@@ -17,6 +17,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 const (
@@ -151,7 +152,7 @@ func (p *proxy) take(tell func([]*object.Object), dates []object.Millis) {
 // shows reports whether a page of a snapshot from before all erasures leaves a proxy with a key's value.
 func shows(ctx context.Context, s *Service, key string) (bool, error) {
 	record, _ := (&changefeed.Record{Changes: []changefeed.Change{{Key: []byte(key), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
-	page := &changefeed.Page{Snapshot: true, Records: [][]byte{record}, Cursor: &changefeed.Cursor{Snapshot: &changefeed.Snapshot{Cut: 1}}}
+	page := &feedpage.Page{Snapshot: true, Records: [][]byte{record}, Cursor: &changefeed.Cursor{Snapshot: &changefeed.Snapshot{Cut: 1}}}
 	err := s.MaskPage(ctx, page)
 	return err == nil && bytes.Contains(page.Records[0], []byte(secret)), err
 }
@@ -179,7 +180,7 @@ func TestAnErasureThatHasEndedHidesNoLaterValue(t *testing.T) {
 	c := newCluster(t)
 	c.last = 4
 	c.erase("k")
-	for name, page := range map[string]*changefeed.Page{
+	for name, page := range map[string]*feedpage.Page{
 		"a change":   {Cursor: &changefeed.Cursor{}},
 		"a snapshot": {Snapshot: true, Cursor: &changefeed.Cursor{Snapshot: &changefeed.Snapshot{Cut: c.atlas.Version}}},
 	} {
@@ -200,7 +201,7 @@ func TestASnapshotExpiresRatherThanShowWhatMayBeErased(t *testing.T) {
 	c := newCluster(t)
 	c.through = 0
 	c.erase("k")
-	if _, err := shows(t.Context(), c.proxies[0].service, "k"); !errors.Is(err, changefeed.ErrExpired) {
+	if _, err := shows(t.Context(), c.proxies[0].service, "k"); !errors.Is(err, feedpage.ErrExpired) {
 		t.Errorf("the page with the key ends with %v", err)
 	}
 	if shown, err := shows(t.Context(), c.proxies[0].service, "other"); !shown {
@@ -252,7 +253,7 @@ func TestASnapshotExpiresBeforeItsErasuresAreForgotten(t *testing.T) {
 		entries = append(entries, entry{ID: atlas.Version(2 + i), Key: object.Key(fmt.Sprint(i)), Through: 6})
 	}
 	s.ledger.Store(s.ledger.Load().with(entries, 0))
-	if _, err := shows(t.Context(), s, "0"); !errors.Is(err, changefeed.ErrExpired) || len(s.ledger.Load().Entries) != remembered {
+	if _, err := shows(t.Context(), s, "0"); !errors.Is(err, feedpage.ErrExpired) || len(s.ledger.Load().Entries) != remembered {
 		t.Errorf("the page ends with %v, and the ledger has %d", err, len(s.ledger.Load().Entries))
 	}
 }
@@ -399,7 +400,7 @@ func TestAnErasureHidesItsChangesFromItsBeginning(t *testing.T) {
 	c := newCluster(t)
 	c.begin("k")
 	record, _ := (&changefeed.Record{Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
-	page := &changefeed.Page{Records: [][]byte{record}, Cursor: &changefeed.Cursor{}}
+	page := &feedpage.Page{Records: [][]byte{record}, Cursor: &changefeed.Cursor{}}
 	if err := c.proxies[0].service.MaskPage(t.Context(), page); err != nil || bytes.Contains(page.Records[0], []byte(secret)) {
 		t.Errorf("the page has the value, or fails with %v", err)
 	}
@@ -410,7 +411,7 @@ func TestAnErasureHidesItsObjectsInEarlierSnapshotsFromItsBeginning(t *testing.T
 	id := c.begin("k")
 	for cut, want := range map[atlas.Version]bool{id - 1: false, id: false, id + 1: true} {
 		record, _ := (&changefeed.Record{Changes: []changefeed.Change{{Key: []byte("k"), Version: 5, Value: []byte(secret)}}}).MarshalMsg(nil)
-		page := &changefeed.Page{Snapshot: true, Records: [][]byte{record}, Cursor: &changefeed.Cursor{Snapshot: &changefeed.Snapshot{Cut: cut}}}
+		page := &feedpage.Page{Snapshot: true, Records: [][]byte{record}, Cursor: &changefeed.Cursor{Snapshot: &changefeed.Snapshot{Cut: cut}}}
 		err := c.proxies[0].service.MaskPage(t.Context(), page)
 		if got := bytes.Contains(page.Records[0], []byte(secret)); got != want || err != nil {
 			t.Errorf("during erasure %d, whether cut %d has the value is %v, with %v", id, cut, got, err)

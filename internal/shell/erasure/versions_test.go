@@ -7,12 +7,13 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // shownBy reports whether a change of the key k keeps its value in a page, in a gift, and in the files of a disk that has missed its erasure.
 func (c *cluster) shownBy(s *Service, version object.Version, at object.Millis) [3]bool {
 	record, _ := (&changefeed.Record{At: at, Changes: []changefeed.Change{{Key: []byte("k"), Version: version, Value: []byte(secret)}}}).MarshalMsg(nil)
-	page := &changefeed.Page{Records: [][]byte{record}, Cursor: &changefeed.Cursor{}}
+	page := &feedpage.Page{Records: [][]byte{record}, Cursor: &changefeed.Cursor{}}
 	if err := s.MaskPage(c.t.Context(), page); err != nil {
 		c.t.Fatal(err)
 	}

@@ -10,14 +10,15 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // masked is the erasures of a proxy that has caught up, and masks only gifts.
 type masked struct{ mask changefeed.Mask }
 
-func (masked) Owed(a *atlas.Atlas) *atlas.Atlas                 { return a }
-func (m masked) Mask(records []byte) []byte                     { return m.mask.Apply(records) }
-func (masked) MaskPage(context.Context, *changefeed.Page) error { return nil }
+func (masked) Owed(a *atlas.Atlas) *atlas.Atlas               { return a }
+func (m masked) Mask(records []byte) []byte                   { return m.mask.Apply(records) }
+func (masked) MaskPage(context.Context, *feedpage.Page) error { return nil }
 
 type oneFeed struct{ Proxy }
 
@@ -47,7 +48,7 @@ var errBehind = errors.New("it may have missed an erasure")
 
 type behind struct{ masked }
 
-func (behind) MaskPage(context.Context, *changefeed.Page) error { return errBehind }
+func (behind) MaskPage(context.Context, *feedpage.Page) error { return errBehind }
 
 func TestNoPageLeavesWithoutItsMask(t *testing.T) {
 	s := quietService()

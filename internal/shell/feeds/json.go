@@ -8,11 +8,12 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // EncodePage writes a client.FeedPage. Its changes are written by hand, since they are nearly all of it, and are JSON already.
 // It asks for room for the result, and a line's end, before it takes any. Without that it returns ErrBusy.
-func EncodePage(page *changefeed.Page, previousValues bool, findRoom func(bytes int) bool) ([]byte, error) {
+func EncodePage(page *feedpage.Page, previousValues bool, findRoom func(bytes int) bool) ([]byte, error) {
 	head := client.FeedPage{Cursor: page.Cursor.String(), Snapshot: page.Snapshot, CaughtUp: !page.More && len(page.Unreached) == 0}
 	for _, gap := range page.Gaps {
 		head.Gaps = append(head.Gaps, client.FeedGap{Shelf: uint32(gap.Shelf), Reason: string(gap.Reason), Operations: gap.Operations})
@@ -46,7 +47,7 @@ type pageWriter struct {
 }
 
 // each lends take the changes of each record, with a comma after every one.
-func (w *pageWriter) each(page *changefeed.Page, take func(changes []byte)) error {
+func (w *pageWriter) each(page *feedpage.Page, take func(changes []byte)) error {
 	for _, records := range page.Records {
 		err := changefeed.Each(records, func(r *changefeed.Record, _ []byte) bool {
 			take(w.record(r))

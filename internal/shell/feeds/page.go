@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 const (
@@ -38,7 +39,7 @@ type Request struct {
 	Since    object.Millis
 	// Clock is the consumer's, if it has told that.
 	Clock object.Millis
-	// Wait is how long to wait for something to tell. Bytes and FromLeaders are as in a changefeed.Reader, but 0 bytes leaves the size to the cursor's pace.
+	// Wait is how long to wait for something to tell. Bytes and FromLeaders are as in a feedpage.Reader, but 0 bytes leaves the size to the cursor's pace.
 	Wait        time.Duration
 	Bytes       int
 	FromLeaders bool
@@ -49,12 +50,12 @@ type Request struct {
 	place *place
 }
 
-// Page makes a page. The context must have a deadline. Any error but changefeed.ErrExpired may pass.
+// Page makes a page. The context must have a deadline. Any error but feedpage.ErrExpired may pass.
 // The page takes up room until release, which must be called after an error too.
-func (s *Service) Page(ctx context.Context, r Request) (_ *changefeed.Page, release func(), _ error) {
+func (s *Service) Page(ctx context.Context, r Request) (_ *feedpage.Page, release func(), _ error) {
 	r.place = s.room.enter(r.Token)
 	asked := s.Now()
-	r.Bytes = cmp.Or(r.Bytes, cmp.Or(r.Cursor, &changefeed.Cursor{}).Pace.PageBytes(asked))
+	r.Bytes = cmp.Or(r.Bytes, feedpage.Bytes(cmp.Or(r.Cursor, &changefeed.Cursor{}).Pace, asked))
 	page, err := s.page(ctx, r)
 	if err == nil {
 		page.NotePace(asked, s.Now(), r.Bytes)
@@ -63,7 +64,7 @@ func (s *Service) Page(ctx context.Context, r Request) (_ *changefeed.Page, rele
 	return page, r.place.leave, err
 }
 
-func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error) {
+func (s *Service) page(ctx context.Context, r Request) (*feedpage.Page, error) {
 	switch {
 	case r.Cursor == nil && r.Snapshot:
 		return s.announceCut(ctx, r.Feed, r.Filter)
@@ -71,7 +72,7 @@ func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error)
 		return nil, errors.New("the cluster's time has just stepped, so it cannot yet be told which changes came after that time")
 	case r.Cursor == nil:
 		r.Bytes = glanceBytes // it gets no records
-		r.Since = changefeed.StartFor(r.Since, r.Clock-s.Date())
+		r.Since = feedpage.StartFor(r.Since, r.Clock-s.Date())
 		return s.makeInTurn(ctx, &r, s.reader(&r).Seek(r.Filter, r.Since))
 	case r.Cursor.InSnapshot():
 		return s.snapshotPage(ctx, &r)
@@ -98,21 +99,21 @@ func (s *Service) page(ctx context.Context, r Request) (*changefeed.Page, error)
 // Date is the one that a change gets now.
 func (s *Service) Date() object.Millis { return shelf.DateOf(s.Now(), s.Store.Past()) }
 
-// reopened is Cursor.Reopened by the newest atlas, since this proxy may only have yet to hear of a shelf's end.
-func (s *Service) reopened(ctx context.Context, cursor *changefeed.Cursor) (*changefeed.Page, error) {
+// reopened is feedpage.Reopened by the newest atlas, since this proxy may only have yet to hear of a shelf's end.
+func (s *Service) reopened(ctx context.Context, cursor *changefeed.Cursor) (*feedpage.Page, error) {
 	a := s.Proxy.Atlas()
-	if cursor.Reopened(a) != nil {
+	if feedpage.Reopened(cursor, a) != nil {
 		newest := s.Proxy.NewestAtlas(left(ctx))
 		if newest.Status != object.Succeeded {
 			return nil, fmt.Errorf("the cursor is ahead of this proxy, which cannot get the newest atlas: %s", newest.Detail)
 		}
 		a = s.Proxy.Atlas()
 	}
-	return cursor.Reopened(a), nil
+	return feedpage.Reopened(cursor, a), nil
 }
 
 // poll reads what follows a cursor. Most polls find little or nothing, so none queues for a whole page's room before a glance has shown a need for it.
-func (s *Service) poll(ctx context.Context, r *Request) (*changefeed.Page, error) {
+func (s *Service) poll(ctx context.Context, r *Request) (*feedpage.Page, error) {
 	if r.place.takeSpare(r.Bytes) {
 		return s.make(ctx, s.reader(r).Read(r.Cursor)), nil
 	}
@@ -126,15 +127,15 @@ func (s *Service) poll(ctx context.Context, r *Request) (*changefeed.Page, error
 	return s.makeInTurn(ctx, r, s.reader(r).Read(r.Cursor))
 }
 
-func (s *Service) makeInTurn(ctx context.Context, r *Request, read *changefeed.Read) (*changefeed.Page, error) {
+func (s *Service) makeInTurn(ctx context.Context, r *Request, read *feedpage.Read) (*feedpage.Page, error) {
 	if !r.place.take(r.Wanted, read.Bytes) {
 		return nil, ErrBusy
 	}
 	return s.make(ctx, read), nil
 }
 
-func (s *Service) reader(r *Request) changefeed.Reader {
-	return changefeed.Reader{
+func (s *Service) reader(r *Request) feedpage.Reader {
+	return feedpage.Reader{
 		Atlas: s.Proxy.Atlas(), Self: s.Self, Feed: r.Feed, Bytes: r.Bytes, FromLeaders: r.FromLeaders, Past: min(s.Now(), s.Store.Past()),
 		Silent: func(id object.ProxyID) bool {
 			until, failed := s.silent.Load(id)
@@ -144,14 +145,14 @@ func (s *Service) reader(r *Request) changefeed.Reader {
 }
 
 // make carries out a read. If time runs out, the shelves that are left count as unreached.
-func (s *Service) make(ctx context.Context, read *changefeed.Read) *changefeed.Page {
+func (s *Service) make(ctx context.Context, read *feedpage.Read) *feedpage.Page {
 	for asks := read.Next(); len(asks) > 0 && ctx.Err() == nil; asks = read.Next() {
 		s.askAll(ctx, read, asks)
 	}
 	return read.Page()
 }
 
-func (s *Service) askAll(ctx context.Context, read *changefeed.Read, asks []changefeed.Ask) {
+func (s *Service) askAll(ctx context.Context, read *feedpage.Read, asks []changefeed.Ask) {
 	hear := make(chan func(), len(asks))
 	for _, ask := range asks {
 		go func() { // it may outlast the page, so that a silent proxy is noted, and a slow one's connection kept
@@ -176,7 +177,7 @@ func (s *Service) askAll(ctx context.Context, read *changefeed.Read, asks []chan
 }
 
 // announceCut begins a snapshot. Every shelf halts for a cut, so none is announced that could not succeed.
-func (s *Service) announceCut(ctx context.Context, feed *atlas.Feed, filter changefeed.Filter) (*changefeed.Page, error) {
+func (s *Service) announceCut(ctx context.Context, feed *atlas.Feed, filter changefeed.Filter) (*feedpage.Page, error) {
 	for _, planned := range s.Proxy.Atlas().Shelves {
 		if planned.Stranded {
 			return nil, fmt.Errorf("there can be no snapshot while shelf %d is stranded", planned.ID)
@@ -184,7 +185,7 @@ func (s *Service) announceCut(ctx context.Context, feed *atlas.Feed, filter chan
 	}
 	cursor := changefeed.NewCursor(feed, filter)
 	cursor.Snapshot = &changefeed.Snapshot{ID: atlas.SnapshotCutID(rand.Text())}
-	return &changefeed.Page{Snapshot: true, More: true, Cursor: cursor}, s.keepCut(ctx, cursor.Snapshot)
+	return &feedpage.Page{Snapshot: true, More: true, Cursor: cursor}, s.keepCut(ctx, cursor.Snapshot)
 }
 
 // keepCut announces a snapshot's cut, or renews it.
@@ -213,7 +214,7 @@ func left(ctx context.Context) time.Duration {
 	return max(time.Until(deadline), 4*time.Millisecond)
 }
 
-func (s *Service) snapshotPage(ctx context.Context, r *Request) (*changefeed.Page, error) {
+func (s *Service) snapshotPage(ctx context.Context, r *Request) (*feedpage.Page, error) {
 	reader, was := s.reader(r), r.Cursor.Snapshot
 	page, err := s.makeInTurn(ctx, r, reader.Read(r.Cursor))
 	switch {
@@ -229,7 +230,7 @@ func (s *Service) snapshotPage(ctx context.Context, r *Request) (*changefeed.Pag
 		return s.announceCut(ctx, r.Feed, r.Cursor.Filter)
 	case !page.Cursor.Snapshot.Surveyed:
 		sleep(ctx, 2*pollEvery)
-	case s.Proxy.NewestAtlas(left(ctx)).Status != object.Succeeded || !changefeed.SurveyHolds(reader.Atlas, s.Proxy.Atlas(), was.Cut):
+	case s.Proxy.NewestAtlas(left(ctx)).Status != object.Succeeded || !feedpage.SurveyHolds(reader.Atlas, s.Proxy.Atlas(), was.Cut):
 		page.Cursor = r.Cursor
 	}
 	page.Unreached = nil // they are only yet to reach the cut

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 func TestAQuestionOutlastsItsPage(t *testing.T) {
@@ -22,7 +23,7 @@ func TestAQuestionOutlastsItsPage(t *testing.T) {
 			return nil, errors.New("no answer")
 		}}}
 
-		s.askAll(page, new(changefeed.Read), []changefeed.Ask{{To: asked, Question: new(changefeed.Question)}})
+		s.askAll(page, new(feedpage.Read), []changefeed.Ask{{To: asked, Question: new(changefeed.Question)}})
 		endPage()
 		synctest.Wait()
 

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // lagging is a proxy that has the newest plan of its one shelf only once it has asked. Without one, that fails.
@@ -30,11 +31,11 @@ func (l *lagging) NewestAtlas(time.Duration) node.CommandResult {
 }
 
 // pageAfterItsEnd is for a consumer that has seen the shelf end.
-func (l *lagging) pageAfterItsEnd(t *testing.T) (*changefeed.Page, error) {
+func (l *lagging) pageAfterItsEnd(t *testing.T) (*feedpage.Page, error) {
 	return l.pageAfter(t, changefeed.Progress{Over: true})
 }
 
-func (l *lagging) pageAfter(t *testing.T, p changefeed.Progress) (*changefeed.Page, error) {
+func (l *lagging) pageAfter(t *testing.T, p changefeed.Progress) (*feedpage.Page, error) {
 	s, err := Open(t.TempDir(), Config{Self: 1, Proxy: l, Erasures: masked{}, Now: func() object.Millis { return 1e12 }})
 	if err != nil {
 		t.Fatal(err)
@@ -48,7 +49,7 @@ func (l *lagging) pageAfter(t *testing.T, p changefeed.Progress) (*changefeed.Pa
 func TestAShelfThatServesAgainAfterItsEndHasAGap(t *testing.T) {
 	open, retired := &atlas.Shelf{ID: 1}, &atlas.Shelf{ID: 1, State: atlas.Retired}
 	page, err := (&lagging{known: open, newest: open}).pageAfterItsEnd(t)
-	if err != nil || !slices.Equal(page.Gaps, []changefeed.Gap{{Shelf: 1, Reason: changefeed.Rewound}}) || page.Cursor.Shelves[0].Over {
+	if err != nil || !slices.Equal(page.Gaps, []feedpage.Gap{{Shelf: 1, Reason: feedpage.Rewound}}) || page.Cursor.Shelves[0].Over {
 		t.Errorf("after a rewind the page is %+v, with the error %v", page, err)
 	}
 	page, err = (&lagging{known: open, newest: retired}).pageAfterItsEnd(t)

@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 const roundTrip = 200 * time.Millisecond
@@ -103,7 +104,7 @@ func TestAPageKeepsItsRoomUntilItIsReleased(t *testing.T) {
 }
 
 func TestAPageIsEncodedInTheRoomThatItWasGiven(t *testing.T) {
-	page := &changefeed.Page{Cursor: changefeed.NewCursor(&atlas.Feed{ID: 1}, changefeed.Filter{})}
+	page := &feedpage.Page{Cursor: changefeed.NewCursor(&atlas.Feed{ID: 1}, changefeed.Filter{})}
 	if _, err := EncodePage(page, true, func(int) bool { return false }); !errors.Is(err, ErrBusy) {
 		t.Errorf("without room: %v", err)
 	}

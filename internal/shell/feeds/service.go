@@ -20,6 +20,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // QuestionPrefix begins the questions that are for Service.Answer.
@@ -44,7 +45,7 @@ type Proxy interface {
 type Erasures interface {
 	Owed(*atlas.Atlas) *atlas.Atlas
 	Mask(records []byte) []byte
-	MaskPage(context.Context, *changefeed.Page) error
+	MaskPage(context.Context, *feedpage.Page) error
 }
 
 // Config is what a service starts with.

@@ -17,6 +17,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 	clocks "github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/plaintext"
+	"github.com/halden-market/fletch/internal/shell/targets"
 )
 
 func (s *Handlers) Deploy(x *Request) *problem.Problem {
@@ -30,7 +31,7 @@ func (s *Handlers) Deploy(x *Request) *problem.Problem {
 	compiled, err := CheckModule(name, source)
 	// The other modules may have changed since a first attempt took effect.
 	if set := s.rules.Current(); err == nil && !x.repeatsSuccess(set.Atlas) {
-		err = cmp.Or(compiled.CheckRules(), set.CheckTargets(name, compiled))
+		err = cmp.Or(compiled.CheckRules(), set.CheckTargets(targets.Of(name, source, compiled)))
 	}
 	if err != nil {
 		return problem.Invalid.Because("%v", err)

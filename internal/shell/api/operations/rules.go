@@ -12,6 +12,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/procedure"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
+	"github.com/halden-market/fletch/internal/shell/targets"
 )
 
 // RuleIndex has what the modules of the newest atlas allow users.
@@ -38,7 +39,7 @@ type Declarations struct {
 	allow.Rules
 	Procedures []string
 	Priorities map[string]object.Priority
-	targets    []procedure.Target
+	targets    []targets.Target
 }
 
 func (i *RuleIndex) Current() *RuleSet {
@@ -78,15 +79,15 @@ func (s *RuleSet) DeclaredBy(module *atlas.Module) Declarations {
 	if err != nil { // the API has refused any that does not compile
 		return Declarations{}
 	}
-	return Declarations{compiled.Rules(), compiled.Procedures(), compiled.Priorities(), compiled.Targets()}
+	return Declarations{compiled.Rules(), compiled.Procedures(), compiled.Priorities(), targets.Of(module.Name, module.Source, compiled).Targets}
 }
 
 // CheckTargets reports a procedure that some module would schedule in vain after a deploy.
-func (s *RuleSet) CheckTargets(name string, next *procedure.Module) error {
+func (s *RuleSet) CheckTargets(next targets.Module) error {
 	err := next.CheckTargets(s.ProceduresOf)
-	had, _ := s.ProceduresOf(name)
+	had, _ := s.ProceduresOf(next.Name)
 	for at := range s.Modules {
-		if s.Atlas.Modules[at].Name != name {
+		if s.Atlas.Modules[at].Name != next.Name {
 			err = cmp.Or(err, next.CheckKeeps(had, s.Modules[at].targets))
 		}
 	}

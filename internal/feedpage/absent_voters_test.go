@@ -1,10 +1,11 @@
-package changefeed
+package feedpage
 
 import (
 	"slices"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -22,7 +23,7 @@ func TestAStartFromTheOldestDoesNotPassOverARetiredShelfsAbsentVoters(t *testing
 		page := pageOf(t, [3]uint64{}, func(r Reader) *Read {
 			r.Atlas.Proxies = append(r.Atlas.Proxies, atlas.Proxy{ID: 4, State: atlas.Absent}, atlas.Proxy{ID: 5, State: atlas.Removed})
 			r.Atlas.Shelves = slices.Concat(r.Atlas.Shelves[:1], shelves)
-			return r.Seek(Filter{}, Oldest)
+			return r.Seek(changefeed.Filter{}, changefeed.Oldest)
 		})
 		if p := page.Cursor.Shelves[1]; (p.Over || p.At.Next > 0) && len(page.Gaps) == 0 {
 			t.Errorf("%s: it starts at %+v, without a gap", name, p)
@@ -31,23 +32,21 @@ func TestAStartFromTheOldestDoesNotPassOverARetiredShelfsAbsentVoters(t *testing
 }
 
 func TestAStartFromTheOldestNeedsNoAbsentVoterForWhatHasExpired(t *testing.T) {
-	b := newBench(t)
-	b.fill(0, 20)
-	a := b.atlas
+	store, a, now := storeOf(t, changefeed.Span{End: 20}), newAtlas(), object.Millis(1e12)
 	a.Regions = make([]atlas.Region, 1)
 	a.Proxies = []atlas.Proxy{{ID: 1, State: atlas.Up}, {ID: 2, State: atlas.Absent}}
 	left := &atlas.FeedRemains{Lengths: []atlas.FeedLength{{Feed: theStream.Feed, Records: 20}}, Voters: []object.ProxyID{2}}
 	a.Shelves = []atlas.Shelf{{ID: 1, State: atlas.Retired, Successor: 2, Remains: left}, {ID: 2, State: atlas.Open, Voters: []object.ProxyID{1}}}
 	a.Feeds[0].MaxBytes = 1
 	for range 2 {
-		b.now += 60_000
-		if err := b.Maintain(a, b.now, 1<<40); err != nil {
+		now += 60_000
+		if err := store.Maintain(a, now, 1<<40); err != nil {
 			t.Fatal(err)
 		}
 	}
-	read := Reader{Atlas: a, Self: 1, Feed: &a.Feeds[0], Silent: func(object.ProxyID) bool { return false }}.Seek(Filter{}, Oldest)
+	read := Reader{Atlas: a, Self: 1, Feed: &a.Feeds[0], Silent: func(object.ProxyID) bool { return false }}.Seek(changefeed.Filter{}, changefeed.Oldest)
 	for _, ask := range read.Next() {
-		read.Hear(ask, NewKeeper(1, b.Store, nil).Answer(a, 1, ask.Question, b.now))
+		read.Hear(ask, changefeed.NewKeeper(1, store, nil).Answer(a, 1, ask.Question, now))
 	}
 	if at := read.Page().Cursor.Shelves[0].At.Next; at != 20 {
 		t.Errorf("it starts at %d, and so gets a needless gap", at)

@@ -1,4 +1,8 @@
-package backup
+// Package merge makes a backup of the parts that shelves hand out, or that are left on disks. Package backup says how a cut is taken.
+//
+// It promises each object's one true copy, and an error if the parts of a cut lack anything. No proxy's core runs it:
+// the command line does, and so does the simulator, which needs it to be deterministic.
+package merge
 
 import (
 	"container/heap"
@@ -6,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -14,16 +19,16 @@ type Whole struct {
 	// Highest and Used are as in a Summary.
 	Highest object.Version
 	Used    object.Dates
-	buckets map[object.BucketID]Rank
+	buckets map[object.BucketID]backup.Rank
 	parts   int
 	filled  []object.ShelfID       // whose parts have anything
 	heard   map[object.ShelfID]int // by how many of the parts' markers
 }
 
 // Add takes one more part's summary.
-func (w *Whole) Add(s *Summary) {
+func (w *Whole) Add(s *backup.Summary) {
 	if w.buckets == nil {
-		w.buckets = map[object.BucketID]Rank{}
+		w.buckets = map[object.BucketID]backup.Rank{}
 		w.heard = map[object.ShelfID]int{}
 	}
 	w.parts++
@@ -46,7 +51,7 @@ func (w *Whole) Add(s *Summary) {
 func (w *Whole) CheckMoment() error {
 	for _, id := range w.filled {
 		if w.heard[id] < w.parts {
-			return fmt.Errorf("%w: it may not be one moment, since %d of %d shelves went on before they had heard of shelf %d", ErrSpoiled, w.parts-w.heard[id], w.parts, id)
+			return fmt.Errorf("%w: it may not be one moment, since %d of %d shelves went on before they had heard of shelf %d", backup.ErrSpoiled, w.parts-w.heard[id], w.parts, id)
 		}
 	}
 	return nil
@@ -66,7 +71,7 @@ func (w *Whole) bucketCounts() map[string]int {
 }
 
 // Reader returns a part's next page, which is empty at the end.
-type Reader func() (*Page, error)
+type Reader func() (*backup.Page, error)
 
 // Merge yields the objects at the cut in the order of their keys, without the stubs that carry
 // nothing. It holds one page of each part at a time.
@@ -74,7 +79,7 @@ type Reader func() (*Page, error)
 // The buckets say which names were in use, and each of those gets its copy of the highest rank. Any other
 // copy is stale: it has been taken, and its giver has not heard so. Rank alone would not do,
 // since the newest copy may have been deleted and its stub reclaimed.
-func (w *Whole) Merge(parts []Reader, yield func(*Entry) error) error {
+func (w *Whole) Merge(parts []Reader, yield func(*backup.Entry) error) error {
 	for region, count := range w.bucketCounts() {
 		if count != object.BucketCount(region) {
 			return fmt.Errorf("the cut is incomplete: it has %d of the %d buckets of region %q", count, object.BucketCount(region), region)
@@ -88,7 +93,7 @@ func (w *Whole) Merge(parts []Reader, yield func(*Entry) error) error {
 		case err != nil:
 		case !found.hasBucket || found.inUse && newest == nil:
 			err = fmt.Errorf("the cut is incomplete: it lacks %s, or its bucket", found.key)
-		case found.inUse && newest.carries():
+		case found.inUse && carries(newest):
 			err = yield(newest)
 		}
 	}
@@ -98,17 +103,17 @@ func (w *Whole) Merge(parts []Reader, yield func(*Entry) error) error {
 // copies is what all parts have of one key.
 type copies struct {
 	key       object.Key
-	newest    [ended + 1]*Entry // by the role of their parts; nil if none of those has the object
+	newest    [ended + 1]*backup.Entry // by the role of their parts; nil if none of those has the object
 	replied   []*object.Object
 	hasBucket bool
 	inUse     bool // by the newest copy of its bucket
 }
 
 // carries reports whether an entry, which may be nil, is more than a bare stub.
-func (e *Entry) carries() bool { return e != nil && len(e.Value)+len(e.FollowUps) > 0 }
+func carries(e *backup.Entry) bool { return e != nil && len(e.Value)+len(e.FollowUps) > 0 }
 
 // newer returns the first of two entries, unless the second outranks it. Either may be nil.
-func newer(a, b *Entry) *Entry {
+func newer(a, b *backup.Entry) *backup.Entry {
 	if a == nil || b != nil && b.Rank > a.Rank {
 		return b
 	}
@@ -118,12 +123,12 @@ func newer(a, b *Entry) *Entry {
 // next reads all entries of the least key.
 func (w *Whole) next(cs *cursors) (found copies, err error) {
 	found.key = (*cs)[0].entries[0].Key
-	var bucket Rank
+	var bucket backup.Rank
 	bucket, found.hasBucket = w.buckets[found.key.Bucket()]
 	for err == nil && len(*cs) > 0 && (*cs)[0].entries[0].Key == found.key {
 		if e, role := &(*cs)[0].entries[0], (*cs)[0].role; e.Name {
 			found.inUse = found.inUse || e.Rank == bucket
-		} else if e.Rank == reply {
+		} else if e.Rank == backup.Reply {
 			found.replied = append(found.replied, &object.Object{Value: e.Value, Version: e.Version, FollowUps: e.FollowUps})
 		} else {
 			found.newest[role] = newer(found.newest[role], e)
@@ -137,7 +142,7 @@ func (w *Whole) next(cs *cursors) (found copies, err error) {
 type cursor struct {
 	read    Reader
 	role    role
-	entries []Entry
+	entries []backup.Entry
 }
 
 func (c *cursor) fill() error {

@@ -1,35 +1,29 @@
-package changefeed
+package feedpage
 
 import (
-	"math"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/shelf"
-)
-
-// The times from which a consumer gets all that is kept, and only what is yet to come.
-const (
-	Oldest object.Millis = 0
-	Now    object.Millis = math.MaxInt64
 )
 
 // datedBeforePast is how long before Reader.Past a later change may be dated. Its shelf's clocks may be slow, and its holder's past a little behind.
 const datedBeforePast = shelf.SlowClocks + 2000
 
 // Seek begins a consumer's first page, which has no records. Its cursor is before the changes that are dated at or after some time.
-func (reader Reader) Seek(filter Filter, since object.Millis) *Read {
-	r := reader.begin(NewCursor(reader.Feed, filter))
-	r.question.Kind, r.question.Since = Positions, since
+func (reader Reader) Seek(filter changefeed.Filter, since object.Millis) *Read {
+	r := reader.begin(changefeed.NewCursor(reader.Feed, filter))
+	r.question.Kind, r.question.Since = changefeed.Positions, since
 	r.page.More = true
 	for i := range r.Atlas.Shelves {
 		switch s := &r.Atlas.Shelves[i]; {
 		case s.Recovering():
-		case s.Ended() && (since == Now || finalLength(r.Atlas, StreamID{r.Feed.ID, s.ID}) == 0 || slices.Contains(r.Feed.LostBefore, s.ID)):
+		case s.Ended() && (since == changefeed.Now || changefeed.FinalLength(r.Atlas, changefeed.StreamID{Feed: r.Feed.ID, Shelf: s.ID}) == 0 || slices.Contains(r.Feed.LostBefore, s.ID)):
 			r.progress(s.ID).Over = true
 		default:
-			r.add(Want{Shelf: s.ID})
+			r.add(changefeed.Want{Shelf: s.ID})
 		}
 	}
 	return r
@@ -38,26 +32,26 @@ func (reader Reader) Seek(filter Filter, since object.Millis) *Read {
 // place chooses among the positions that a stream's sources have named. A stream that nobody can place is read
 // from its first record, since an early start costs only work or a gap, where a late one would hide changes.
 func (r *Read) place(t *task) {
-	doubtful := r.outdated || len(t.awaited) > 0 || len(t.positions(Unsure)) > 0
-	shown, skipped := t.positions(More), t.positions(Skipped)
-	if r.question.Since == Oldest && !r.Atlas.IsLost(t.Shelf) { // an earlier build says Skipped of what has expired
+	doubtful := r.outdated || len(t.awaited) > 0 || len(t.positions(changefeed.Unsure)) > 0
+	shown, skipped := t.positions(changefeed.More), t.positions(changefeed.Skipped)
+	if r.question.Since == changefeed.Oldest && !r.Atlas.IsLost(t.Shelf) { // an earlier build says Skipped of what has expired
 		shown = append(shown, skipped...)
 	}
 	switch since := r.question.Since; {
 	case r.Atlas.IsLost(t.Shelf): // unless it is over, the next page has its gap
-		t.Over = slices.Contains(shown, endless)
-	case len(shown) > 0 && since == Now:
+		t.Over = slices.Contains(shown, changefeed.Endless)
+	case len(shown) > 0 && since == changefeed.Now:
 		t.At.Next = slices.Max(shown)
-	case since == Oldest && doubtful && !r.mostKeepers(t, func(b Batch) bool { return b.Status == More || b.Status == Skipped }):
-	case since == Oldest && r.lacksLastVoters(t) && !t.expiredBefore(shown):
+	case since == changefeed.Oldest && doubtful && !r.mostKeepers(t, func(b changefeed.Batch) bool { return b.Status == changefeed.More || b.Status == changefeed.Skipped }):
+	case since == changefeed.Oldest && r.lacksLastVoters(t) && !t.expiredBefore(shown):
 	case len(shown) > 0:
 		t.At.Next = slices.Min(shown)
-	case since == Oldest:
+	case since == changefeed.Oldest:
 		t.At.Next = r.Atlas.Shelf(t.Shelf).Remains.Length(r.Feed.ID)
 	case len(skipped) > 0 && !doubtful:
 		t.At.Next = slices.Min(skipped)
 		r.page.Gaps = append(r.page.Gaps, Gap{Shelf: t.Shelf, Reason: Dropped})
-	case since == Now:
+	case since == changefeed.Now:
 		t.Since = max(r.Past-datedBeforePast, 0)
 	default:
 		t.Since = since
@@ -71,11 +65,11 @@ func (r *Read) place(t *task) {
 
 // seekAgain asks where to start the streams that nobody could place, and whose next records have turned out to be gone.
 func (r *Read) seekAgain() *Read {
-	again := &Read{Reader: r.Reader, question: Question{Kind: Positions, Feed: r.Feed.ID}, page: Page{Cursor: r.page.Cursor}}
+	again := &Read{Reader: r.Reader, question: changefeed.Question{Kind: changefeed.Positions, Feed: r.Feed.ID}, page: Page{Cursor: r.page.Cursor}}
 	for _, t := range r.tasks {
 		if !t.settled && t.Since != 0 && len(t.heard) > 0 {
 			again.question.Since = t.Since // which is the same for all
-			again.add(Want{Shelf: t.Shelf})
+			again.add(changefeed.Want{Shelf: t.Shelf})
 		}
 	}
 	return again
@@ -87,7 +81,7 @@ func (r *Read) placeAgain(t *task) bool {
 		return false
 	}
 	for _, sought := range r.again.tasks {
-		if shown := sought.positions(More); sought.Shelf == t.Shelf && len(shown) > 0 && slices.Min(shown) > t.At.Next {
+		if shown := sought.positions(changefeed.More); sought.Shelf == t.Shelf && len(shown) > 0 && slices.Min(shown) > t.At.Next {
 			r.again.place(sought)
 			t.Since, r.page.More = 0, true
 			return true
@@ -102,7 +96,7 @@ func (r *Read) lacksLastVoters(t *task) bool {
 	silent := func(id object.ProxyID) bool {
 		return slices.Contains(t.awaited, id) || r.Atlas.Proxy(id).State == atlas.Absent
 	}
-	for s := range lineage(r.Atlas, t.Shelf) {
+	for s := range changefeed.Lineage(r.Atlas, t.Shelf) {
 		if s.Remains == nil {
 			continue
 		}
@@ -116,15 +110,15 @@ func (r *Read) lacksLastVoters(t *task) bool {
 
 // expiredBefore reports whether a source has said that the feed's limits have ended all records before the first of some positions.
 func (t *task) expiredBefore(shown []uint64) bool {
-	return len(shown) > 0 && slices.ContainsFunc(t.heard, func(b Batch) bool { return b.Ended >= slices.Min(shown) })
+	return len(shown) > 0 && slices.ContainsFunc(t.heard, func(b changefeed.Batch) bool { return b.Ended >= slices.Min(shown) })
 }
 
 // fromStart leaves out the encoded records that come before the consumer's start.
-func (p *Progress) fromStart(records []byte) []byte {
+func fromStart(p *changefeed.Progress, records []byte) []byte {
 	if p.Since == 0 {
 		return records
 	}
-	_ = Each(records, func(r *Record, encoded []byte) bool { // the page's encoder reports what does not decode
+	_ = changefeed.Each(records, func(r *changefeed.Record, encoded []byte) bool { // the page's encoder reports what does not decode
 		if r.At < p.Since {
 			records = records[len(encoded):]
 		} else {
@@ -136,7 +130,7 @@ func (p *Progress) fromStart(records []byte) []byte {
 }
 
 // positions lists those that have come with some status.
-func (t *task) positions(status Status) (numbers []uint64) {
+func (t *task) positions(status changefeed.Status) (numbers []uint64) {
 	for _, b := range t.heard {
 		if b.Status == status {
 			numbers = append(numbers, b.To.Next)
@@ -149,13 +143,13 @@ func (t *task) positions(status Status) (numbers []uint64) {
 // If the feed's birth has no date, or one that its own changes belie, it takes a change that is older than that time.
 func (r *Read) precedesFeed() bool {
 	switch since, birth := r.question.Since, r.Feed.Birth; {
-	case since == Oldest || since == Now:
+	case since == changefeed.Oldest || since == changefeed.Now:
 		return false
 	case birth != nil && since >= birth.Asked:
 		return birth.In == 0 || since < birth.At
 	}
 	return !slices.ContainsFunc(r.tasks, func(t *task) bool {
-		return slices.ContainsFunc(t.positions(More), func(number uint64) bool { return number > 0 })
+		return slices.ContainsFunc(t.positions(changefeed.More), func(number uint64) bool { return number > 0 })
 	})
 }
 
@@ -163,7 +157,7 @@ func (r *Read) precedesFeed() bool {
 func (r *Read) startsUntimed() bool {
 	since, steps := r.question.Since, r.Atlas.Steps
 	beforeAStep := len(steps) > 0 && since < steps[len(steps)-1]
-	return r.question.Kind == Positions && since != Oldest && (beforeAStep || object.Dates{Later: r.Atlas.Untimed}.Has(since))
+	return r.question.Kind == changefeed.Positions && since != changefeed.Oldest && (beforeAStep || object.Dates{Later: r.Atlas.Untimed}.Has(since))
 }
 
 // askersSlack is how far a consumer's clock may be ahead without that counting, and covers the time that its request has taken.
@@ -172,7 +166,7 @@ const askersSlack object.Millis = 2000
 // StartFor returns the date to start from, for a time that a consumer has named while its clock was some way ahead of the cluster's dates.
 // Nothing shows which of the two is right, or by which it has taken that time. So this is the earlier reading: an early start only costs work.
 func StartFor(since, lead object.Millis) object.Millis {
-	if lead <= askersSlack || since == Oldest || since == Now {
+	if lead <= askersSlack || since == changefeed.Oldest || since == changefeed.Now {
 		return since
 	}
 	return max(since-lead-askersSlack, 1)

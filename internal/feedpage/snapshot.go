@@ -1,4 +1,4 @@
-package changefeed
+package feedpage
 
 import (
 	"errors"
@@ -7,7 +7,9 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
+	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/merge"
 )
 
 // A snapshot is each shelf at its marker for one cut. Each stream goes on from its length at that marker, so
@@ -26,7 +28,7 @@ import (
 var ErrExpired = errors.New("the snapshot has expired")
 
 // beginSnapshot reports whether the cursor's cut is still there.
-func (r *Read) beginSnapshot(kind Kind) bool {
+func (r *Read) beginSnapshot(kind changefeed.Kind) bool {
 	snapshot := r.page.Cursor.Snapshot
 	r.question.Kind, r.question.Cut = kind, snapshot.Cut
 	r.page.Snapshot = true
@@ -37,21 +39,21 @@ func (r *Read) beginSnapshot(kind Kind) bool {
 }
 
 func (r *Read) planSurvey() {
-	if !r.beginSnapshot(Surveys) {
+	if !r.beginSnapshot(changefeed.Surveys) {
 		return
 	}
 	var ids []object.ShelfID
 	ids, r.page.Spoiled = backup.Shelves(r.Atlas, r.question.Cut)
 	for _, id := range ids {
-		r.add(Want{Shelf: id})
+		r.add(changefeed.Want{Shelf: id})
 	}
 }
 
 // endSurvey takes the cursor to the cut, given a survey of every shelf that this atlas calls open.
 func (r *Read) endSurvey() error {
-	given, taken := map[Parcels]uint64{}, map[Parcels]uint64{}
+	given, taken := map[changefeed.Parcels]uint64{}, map[changefeed.Parcels]uint64{}
 	surveyed := map[object.ShelfID]bool{}
-	var whole backup.Whole
+	var whole merge.Whole
 	for _, t := range r.tasks {
 		survey := t.heard[0].Survey
 		if survey.Unsettled {
@@ -64,15 +66,15 @@ func (r *Read) endSurvey() error {
 		whole.Add(&summary)
 		surveyed[t.Shelf] = true
 		for _, l := range survey.Lanes {
-			given[Parcels{Giver: t.Shelf, Taker: l.Peer, Express: l.Express}] = l.Given
-			taken[Parcels{Giver: l.Peer, Taker: t.Shelf, Express: l.Express}] = l.Taken
+			given[changefeed.Parcels{Giver: t.Shelf, Taker: l.Peer, Express: l.Express}] = l.Given
+			taken[changefeed.Parcels{Giver: l.Peer, Taker: t.Shelf, Express: l.Express}] = l.Taken
 		}
 	}
 	snapshot := r.page.Cursor.Snapshot
 	for _, t := range r.tasks {
 		t.At, t.Copying = t.heard[0].To, true
 		for _, l := range t.heard[0].Survey.Lanes {
-			out, in := Parcels{Giver: t.Shelf, Taker: l.Peer, Express: l.Express}, Parcels{Giver: l.Peer, Taker: t.Shelf, Express: l.Express}
+			out, in := changefeed.Parcels{Giver: t.Shelf, Taker: l.Peer, Express: l.Express}, changefeed.Parcels{Giver: l.Peer, Taker: t.Shelf, Express: l.Express}
 			switch peer := r.Atlas.Shelf(l.Peer); {
 			case peer != nil && peer.Ended() && l.Outbox == 0:
 			case !surveyed[l.Peer] && l.Given+l.Taken > 0:
@@ -101,14 +103,14 @@ func SurveyHolds(used, newest *atlas.Atlas, cut atlas.Version) bool {
 }
 
 func (r *Read) planObjects() {
-	if !r.beginSnapshot(Objects) {
+	if !r.beginSnapshot(changefeed.Objects) {
 		return
 	}
 	for i, p := range r.page.Cursor.Shelves[:len(r.Atlas.Shelves)] {
 		if !p.Copying {
 			continue
 		}
-		w := Want{Shelf: object.ShelfID(i + 1), From: Position{Next: p.Copied}}
+		w := changefeed.Want{Shelf: object.ShelfID(i + 1), From: changefeed.Position{Next: p.Copied}}
 		for _, parcels := range r.page.Cursor.Snapshot.Untaken {
 			if parcels.Giver == w.Shelf {
 				w.Untaken = append(w.Untaken, parcels)

@@ -1,10 +1,14 @@
-package procedure
+// Package targets finds the procedures that a module schedules, so that a deploy which would leave one missing can be refused.
+//
+// This is no part of compiling, since a module that is stored must go on running whatever becomes of the others.
+package targets
 
 import (
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/halden-market/fletch/internal/core/procedure"
 	"go.starlark.net/resolve"
 	"go.starlark.net/syntax"
 )
@@ -22,21 +26,30 @@ func (t Target) Module() string {
 	return module
 }
 
-// Targets lists those of a module, file by file.
-func (m *Module) Targets() []Target { return m.targets() }
+// Module is what a deploy must know of one.
+type Module struct {
+	Name       string
+	Procedures []string
+	Targets    []Target // file by file
+}
+
+// Of takes a module and its source.
+func Of(name, source string, compiled *procedure.Module) Module {
+	return Module{name, compiled.Procedures(), findTargets(name+".star", source)}
+}
+
+func (m Module) has(function string) bool { return slices.Contains(m.Procedures, function) }
 
 // CheckTargets reports a target that is known to be missing: from this module, or from another that is deployed.
 // Deployed returns that one's procedures. A module that is absent may be deployed next, or be optional.
-//
-// This is no part of Compile, since a module that is stored must go on running whatever becomes of the others.
-func (m *Module) CheckTargets(deployed func(module string) (procedures []string, found bool)) error {
-	for _, target := range m.targets() {
-		module, function, err := splitName(target.Name)
+func (m Module) CheckTargets(deployed func(module string) (procedures []string, found bool)) error {
+	for _, target := range m.Targets {
+		module, function, err := procedure.SplitName(target.Name)
 		if err != nil {
 			return fmt.Errorf("%s: later: %w", target.Pos, err)
 		}
-		if module == m.name {
-			if !m.Has(function) {
+		if module == m.Name {
+			if !m.has(function) {
 				return fmt.Errorf("%s: later: module %s has no procedure %s", target.Pos, module, function)
 			}
 		} else if procedures, found := deployed(module); found && !slices.Contains(procedures, function) {
@@ -48,24 +61,24 @@ func (m *Module) CheckTargets(deployed func(module string) (procedures []string,
 
 // CheckKeeps reports a procedure that this module would take from another, which has those targets.
 // Had lists the procedures of the version that it replaces.
-func (m *Module) CheckKeeps(had []string, targets []Target) error {
+func (m Module) CheckKeeps(had []string, targets []Target) error {
 	for _, target := range targets {
-		if module, function, _ := strings.Cut(target.Name, "."); module == m.name && slices.Contains(had, function) && !m.Has(function) {
+		if module, function, _ := strings.Cut(target.Name, "."); module == m.Name && slices.Contains(had, function) && !m.has(function) {
 			return fmt.Errorf("this would remove %s, which %s schedules; change or remove that module first", target.Name, target.Pos)
 		}
 	}
 	return nil
 }
 
-// findTargets takes a source that compiles. It parses that again, since instrument hides the calls.
+// findTargets takes a source that compiles. It parses that again, since compiling hides the calls.
 func findTargets(file, source string) (targets []Target) {
-	trees, _ := parseSource(file, source)
+	trees := procedure.Parse(file, source)
 	exports := map[string]map[string]*syntax.Literal{} // by file and name
 	for _, tree := range trees {
 		always := func(string) bool { return true }
-		_ = resolve.File(tree.File, always, always)
-		constants := constantsOf(tree.File, exports)
-		syntax.Walk(tree.File, func(node syntax.Node) bool {
+		_ = resolve.File(tree, always, always)
+		constants := constantsOf(tree, exports)
+		syntax.Walk(tree, func(node syntax.Node) bool {
 			if call, is := node.(*syntax.CallExpr); is {
 				targets = appendTargets(targets, scheduledBy(call), constants)
 			}
@@ -86,7 +99,7 @@ func constantsOf(tree *syntax.File, exports map[string]map[string]*syntax.Litera
 		switch s := stmt.(type) {
 		case *syntax.AssignStmt:
 			global, isName := s.LHS.(*syntax.Ident)
-			if literal, isLiteral := unparen(s.RHS).(*syntax.Literal); isName && isLiteral {
+			if literal, isLiteral := procedure.Unparen(s.RHS).(*syntax.Literal); isName && isLiteral {
 				found[global] = literal
 				exports[tree.Path][global.Name] = literal
 			}
@@ -101,7 +114,7 @@ func constantsOf(tree *syntax.File, exports map[string]map[string]*syntax.Litera
 
 // scheduledBy returns the argument that names a procedure, if a call is of ctx.later. Nothing else has such a method.
 func scheduledBy(call *syntax.CallExpr) syntax.Expr {
-	if method, is := unparen(call.Fn).(*syntax.DotExpr); !is || method.Name.Name != "later" {
+	if method, is := procedure.Unparen(call.Fn).(*syntax.DotExpr); !is || method.Name.Name != "later" {
 		return nil
 	}
 	for i, arg := range call.Args {
@@ -118,7 +131,7 @@ func scheduledBy(call *syntax.CallExpr) syntax.Expr {
 
 func appendTargets(targets []Target, name syntax.Expr, constants constants) []Target {
 	var literal *syntax.Literal
-	switch e := unparen(name).(type) {
+	switch e := procedure.Unparen(name).(type) {
 	case *syntax.CondExpr:
 		return appendTargets(appendTargets(targets, e.True, constants), e.False, constants)
 	case *syntax.Ident:

@@ -11,6 +11,8 @@ package patch
 import (
 	"bytes"
 	"unicode/utf8"
+
+	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 // A number has digits in base 47, the highest first. They count from '!', and the last from 'P'.
@@ -58,14 +60,14 @@ func Append(b, from, to []byte) []byte {
 
 // diff is greedy: after each difference it goes on from the nearest place at which the values agree again.
 func diff(edits []edit, from, to []byte) []edit {
-	tail := CommonTail(from, to)
+	tail := shelf.CommonTail(from, to)
 	for !beginsRune(to, len(to)-tail) {
 		tail--
 	}
 	from, to = from[:len(from)-tail], to[:len(to)-tail]
 	s := search{effort: effortPerByte * (len(from) + len(to))}
 	for len(from)+len(to) > 0 {
-		keep := CommonHead(from, to)
+		keep := shelf.CommonHead(from, to)
 		for keep > 0 && !beginsRune(to, keep) {
 			keep--
 		}
@@ -113,7 +115,7 @@ func (s *search) rejoin(from, to []byte) (drop, add int) {
 		if bytes.HasPrefix(from[min(add, len(from)):], to[add:add+farMatch]) {
 			drop = add
 		}
-		back := CommonTail(from[:drop], to[:add])
+		back := shelf.CommonTail(from[:drop], to[:add])
 		for !beginsRune(to, add-back) && back > -utf8.UTFMax {
 			back--
 		}
@@ -125,29 +127,3 @@ func (s *search) rejoin(from, to []byte) (drop, add int) {
 }
 
 func beginsRune(text []byte, at int) bool { return at == len(text) || utf8.RuneStart(text[at]) }
-
-const stride = 32 // bytes compared at once
-
-// CommonHead is the length of the beginning that two values share.
-func CommonHead(a, b []byte) (n int) {
-	most := min(len(a), len(b))
-	for n+stride <= most && bytes.Equal(a[n:n+stride], b[n:n+stride]) {
-		n += stride
-	}
-	for n < most && a[n] == b[n] {
-		n++
-	}
-	return n
-}
-
-// CommonTail is the length of the end that two values share.
-func CommonTail(a, b []byte) (n int) {
-	most := min(len(a), len(b))
-	for n+stride <= most && bytes.Equal(a[len(a)-n-stride:len(a)-n], b[len(b)-n-stride:len(b)-n]) {
-		n += stride
-	}
-	for n < most && a[len(a)-n-1] == b[len(b)-n-1] {
-		n++
-	}
-	return n
-}

@@ -1,8 +1,9 @@
-package changefeed
+package feedpage
 
 import (
 	"testing"
 
+	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -10,9 +11,9 @@ import (
 // rests after each page. It returns the bytes a second.
 func catchUp(roundTrip, rest object.Millis, bytesPerMs int) int {
 	const length, patience = 60_000, 2000
-	cursor, records, read := &Cursor{}, make([]byte, MaxPageBytes), 0
+	cursor, records, read := &changefeed.Cursor{}, make([]byte, changefeed.MaxPageBytes), 0
 	for now := object.Millis(0); now < length; {
-		bytes := cursor.Pace.PageBytes(now)
+		bytes := Bytes(cursor.Pace, now)
 		took := roundTrip + object.Millis(bytes/bytesPerMs)
 		page := Page{Cursor: cursor, Unreached: []object.ShelfID{1}}
 		if took < patience {
@@ -42,8 +43,8 @@ func TestAConsumerThatRestsAfterEachPageGetsNoSmallerOnes(t *testing.T) {
 }
 
 func TestTheCursorOfAConsumerThatHasCaughtUpStaysTheSame(t *testing.T) {
-	page := Page{Cursor: &Cursor{Pace: Pace{Asked: 1, Bytes: MaxPageBytes, Full: true}}}
-	if page.NotePace(2, 2, MaxPageBytes); page.Cursor.Pace != (Pace{}) || page.Cursor.Pace.PageBytes(3) != usualPageBytes {
+	page := Page{Cursor: &changefeed.Cursor{Pace: changefeed.Pace{Asked: 1, Bytes: changefeed.MaxPageBytes, Full: true}}}
+	if page.NotePace(2, 2, changefeed.MaxPageBytes); page.Cursor.Pace != (changefeed.Pace{}) || Bytes(page.Cursor.Pace, 3) != usualPageBytes {
 		t.Errorf("its pace is %+v", page.Cursor.Pace)
 	}
 }

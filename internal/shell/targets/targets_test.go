@@ -1,9 +1,11 @@
-package procedure
+package targets
 
 import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/halden-market/fletch/internal/core/procedure"
 )
 
 func TestAMissingTargetIsFoundHoweverItIsWritten(t *testing.T) {
@@ -28,9 +30,28 @@ func TestAMissingTargetIsFoundHoweverItIsWritten(t *testing.T) {
 		`TYPO = "m.f"; ctx.later(0, TYPO)`:                        "<nil>",
 	} {
 		// It compiles in any case, as one that an earlier release has stored must.
-		module := mustCompile(t, "TYPO = 'm.expier'\ndef _helper(): pass\n\ndef f(objects, args, ctx):\n    "+body+"\n")
+		module := mustFind(t, "TYPO = 'm.expier'\ndef _helper(): pass\n\ndef f(objects, args, ctx):\n    "+body+"\n")
 		if got := fmt.Sprint(module.CheckTargets(deployed)); !strings.Contains(got, want) {
 			t.Errorf("%s: got %s, want %s", body, got, want)
 		}
 	}
+}
+
+func TestAMissingTargetIsFoundInALoadedFile(t *testing.T) {
+	for want, source := range map[string]string{
+		"a.star:1:5: later: module m has no procedure": "-- m.star --\nload('a.star', y = 'x')\ndef f(o, a, ctx): ctx.later(0, y)\n-- a.star --\nx = 'm.g'\n",
+		"a.star:1:26: later":                           "-- m.star --\nload('a.star', 'x')\n-- a.star --\ndef x(ctx): ctx.later(0, 'm.x')\n",
+	} {
+		if got := fmt.Sprint(mustFind(t, source).CheckTargets(nil)); !strings.Contains(got, want) {
+			t.Errorf("want %q, and got %v", want, got)
+		}
+	}
+}
+
+func mustFind(t *testing.T, source string) Module {
+	compiled, err := procedure.Compile("m", source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Of("m", source, compiled)
 }

@@ -1,4 +1,4 @@
-package backup
+package merge
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
@@ -18,7 +19,7 @@ import (
 
 // Salvaged makes a part of all that a replica's disk has. Its last entries may not have committed,
 // but may as well have been confirmed. Past is the atlas's. The remnant has no reader yet.
-func Salvaged(saved *replica.Saved, past object.Millis) (*Part, *Remnant, error) {
+func Salvaged(saved *replica.Saved, past object.Millis) (*backup.Part, *Remnant, error) {
 	id := object.ShelfID(saved.Group)
 	state, decoded := saved.Snapshot.Decoded.(*shelf.State)
 	if !decoded {
@@ -35,15 +36,15 @@ func Salvaged(saved *replica.Saved, past object.Millis) (*Part, *Remnant, error)
 			return nil, nil, fmt.Errorf("entry %d of shelf %d: %w", e.Index, id, err)
 		}
 	}
-	part := &Part{contents: state.Contents(), past: past, summary: Summary{Shelf: id}, withReplies: true}
+	part := backup.SalvagedPart(state, past)
 	remnant := &Remnant{Log: LogOf(saved), Summary: new(*part.Summary()), unserved: state.OnlyPlanned()} // a copy, or it would keep the part in memory
 	if remnant.unserved {
 		remnant.plannedFrom = state.Recovery.Sources
 	}
 	if !remnant.unserved || state.Recovery.Complete() { // half a plan has its buckets, and not yet their names
-		remnant.highWater = map[BucketCopy]object.Moves{}
+		remnant.highWater = map[backup.BucketCopy]object.Moves{}
 		for id, b := range state.Buckets {
-			remnant.highWater[BucketCopy{id, rankOf(b.Moves, true)}] = b.HighWater.Moves
+			remnant.highWater[backup.BucketCopy{ID: id, Rank: backup.RankOf(b.Moves, true)}] = b.HighWater.Moves
 		}
 	}
 	return part, remnant, nil
@@ -61,12 +62,12 @@ func LogOf(saved *replica.Saved) atlas.Source {
 // Remnant is the best replica that is left of a shelf.
 type Remnant struct {
 	Log     atlas.Source
-	Summary *Summary
+	Summary *backup.Summary
 	Read    Reader
 	// unserved is set for a successor that has logged nothing but its plan. plannedFrom is empty until that is whole.
 	unserved    bool
 	plannedFrom []atlas.Source
-	highWater   map[BucketCopy]object.Moves
+	highWater   map[backup.BucketCopy]object.Moves
 }
 
 // role is what a part's copies are worth to a salvage.
@@ -88,7 +89,7 @@ const (
 // A shelf that has ended may be long out of date. Its copy counts unless the name's bucket shows that it was deleted later.
 type Salvage struct {
 	Whole
-	highWater map[BucketCopy]object.Moves
+	highWater map[backup.BucketCopy]object.Moves
 	sources   []*cursor
 }
 
@@ -100,7 +101,7 @@ func NewSalvage(a *atlas.Atlas, remnants []*Remnant) *Salvage {
 		logs.Sources = append(logs.Sources, r.Log)
 		seen = append(seen, r.plannedFrom...)
 	}
-	s := &Salvage{highWater: map[BucketCopy]object.Moves{}}
+	s := &Salvage{highWater: map[backup.BucketCopy]object.Moves{}}
 	for _, r := range remnants {
 		part, summary, listed := &cursor{read: r.Read}, *r.Summary, a.Shelf(r.Log.Shelf)
 		outranks := func(other atlas.Source) bool { return other.Shelf == r.Log.Shelf && other.Outranks(r.Log) }
@@ -124,7 +125,7 @@ func NewSalvage(a *atlas.Atlas, remnants []*Remnant) *Salvage {
 }
 
 // Merge yields the objects in the order of their keys. Lost is told each name that was in use, and of which no copy is left.
-func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err error) {
+func (s *Salvage) Merge(yield func(*backup.Entry) error, lost func(object.Key)) (err error) {
 	var cursors cursors
 	for _, part := range s.sources {
 		err = errors.Join(err, cursors.add(part))
@@ -139,7 +140,7 @@ func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err er
 		case err != nil:
 		case found.isLost(best):
 			lost(found.key)
-		case best.carries():
+		case carries(best):
 			best.FollowUps = object.FailCalls(best.FollowUps, "its cluster was lost and has been salvaged, so it may have run already")
 			err = yield(best)
 		}
@@ -149,9 +150,9 @@ func (s *Salvage) Merge(yield func(*Entry) error, lost func(object.Key)) (err er
 
 // reclaimed reports whether a copy's name was given up later. A name starts above its bucket's
 // high water, so a bucket whose high water has reached the copy's count is not from before its creation.
-func (s *Salvage) reclaimed(e *Entry, found *copies) bool {
+func (s *Salvage) reclaimed(e *backup.Entry, found *copies) bool {
 	bucket := found.key.Bucket()
-	return e != nil && !found.inUse && s.highWater[BucketCopy{bucket, s.buckets[bucket]}] >= object.Moves(e.Rank>>1)
+	return e != nil && !found.inUse && s.highWater[backup.BucketCopy{ID: bucket, Rank: s.buckets[bucket]}] >= object.Moves(e.Rank>>1)
 }
 
 // BlankBuckets counts the cluster's buckets of which no remnant has a copy. Nothing tells which names those had.
@@ -164,16 +165,16 @@ func (s *Salvage) BlankBuckets(a *atlas.Atlas) (blank int) {
 }
 
 // salvaged is the copy to keep, or nil.
-func (c *copies) salvaged() *Entry {
+func (c *copies) salvaged() *backup.Entry {
 	plan, log := c.newest[planned], c.newest[source]
-	if plan != nil && log != nil && log.Rank.unleapt() >= plan.Rank.unleapt() {
+	if plan != nil && log != nil && unleapt(log.Rank) >= unleapt(plan.Rank) {
 		plan = nil
 	}
 	return newer(newer(plan, log), newer(c.newest[bystander], c.newest[ended]))
 }
 
 // superseded brings the copy to keep, which may be nil, up to date with the replies to its guests.
-func (c *copies) superseded(best *Entry) *Entry {
+func (c *copies) superseded(best *backup.Entry) *backup.Entry {
 	if best != nil && c.replied != nil {
 		o := object.Object{Value: best.Value, Version: best.Version, FollowUps: best.FollowUps}
 		shelf.Supersede(&o, c.replied)
@@ -184,11 +185,11 @@ func (c *copies) superseded(best *Entry) *Entry {
 
 // isLost reports whether a name must be reported, given the copy to keep. A plan has a stub for each name that it
 // has lost, and the stub of a shelf that has ended may be from before the name was used again.
-func (c *copies) isLost(best *Entry) bool {
+func (c *copies) isLost(best *backup.Entry) bool {
 	if best == nil {
 		return c.inUse
 	}
-	return !best.carries() && (best == c.newest[planned] || best == c.newest[ended] && c.inUse)
+	return !carries(best) && (best == c.newest[planned] || best == c.newest[ended] && c.inUse)
 }
 
-func (r Rank) unleapt() Rank { return rankOf(object.Moves(r>>1).Unleapt(), r&1 == 1) }
+func unleapt(r backup.Rank) backup.Rank { return backup.RankOf(object.Moves(r>>1).Unleapt(), r&1 == 1) }

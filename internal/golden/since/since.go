@@ -1,32 +1,29 @@
-package format
+// Package since finds the cluster version that a value needs, by the tags that package format describes. It is for tests and the simulator.
+package since
 
 import (
 	"fmt"
 	"reflect"
 	"strconv"
+
+	"github.com/halden-market/fletch/internal/core/format"
 )
 
-// Added is implemented by each kind of message that the first version did not have, and by each
-// enumeration that has gained a constant. There it gives 0 for the values that were always there.
-type Added interface {
-	Since() Version
-}
-
-// Since reads a field's tag. It returns 0 for a field that its struct has always had.
-func Since(field reflect.StructField) Version {
+// Field reads a field's tag. It returns 0 for a field that its struct has always had.
+func Field(field reflect.StructField) format.Version {
 	tag, tagged := field.Tag.Lookup("since")
 	v, err := strconv.ParseUint(tag, 10, 16)
-	if tagged && (err != nil || v < 2 || Version(v) > Newest) {
-		panic(fmt.Sprintf("format: %s is tagged since:%q, and the newest version is %d", field.Name, tag, Newest))
+	if tagged && (err != nil || v < 2 || format.Version(v) > format.Newest) {
+		panic(fmt.Sprintf("format: %s is tagged since:%q, and the newest version is %d", field.Name, tag, format.Newest))
 	}
-	return Version(v)
+	return format.Version(v)
 }
 
 // Needed is the version that the newest thing in a value needs, and the name of that thing. It
-// returns 0 if all of it has always been there. It is slow, and meant for tests.
-func Needed(value any) (v Version, name string) {
+// returns 0 if all of it has always been there. It is slow.
+func Needed(value any) (v format.Version, name string) {
 	var n need
-	if added, ok := value.(Added); ok {
+	if added, ok := value.(format.Added); ok {
 		n = need{added.Since(), fmt.Sprintf("%T", value)}
 	}
 	n.walk(reflect.ValueOf(value))
@@ -34,7 +31,7 @@ func Needed(value any) (v Version, name string) {
 }
 
 type need struct {
-	version Version
+	version format.Version
 	name    string
 }
 
@@ -56,13 +53,13 @@ func (n *need) walk(value reflect.Value) {
 			if !Encoded(field) || content.IsZero() || content.Kind() == reflect.Slice && content.Len() == 0 {
 				continue
 			}
-			if since := Since(field); since > n.version {
+			if since := Field(field); since > n.version {
 				*n = need{since, value.Type().String() + "." + field.Name}
 			}
 			n.walk(content)
 		}
 	default:
-		if added, ok := reflect.TypeAssert[Added](value); ok && added.Since() > n.version {
+		if added, ok := reflect.TypeAssert[format.Added](value); ok && added.Since() > n.version {
 			*n = need{added.Since(), fmt.Sprintf("%T(%d)", added, added)}
 		}
 	}

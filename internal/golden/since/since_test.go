@@ -1,6 +1,10 @@
-package format
+package since
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/halden-market/fletch/internal/core/format"
+)
 
 type colour uint8
 
@@ -9,7 +13,7 @@ const (
 	blue
 )
 
-func (c colour) Since() Version {
+func (c colour) Since() format.Version {
 	if c == blue {
 		return 2
 	}
@@ -24,7 +28,7 @@ func TestANewConstantIsFoundAtAnyDepth(t *testing.T) {
 	if v, name := Needed(&paint{Next: &paint{Coats: []colour{red}}}); v != 0 {
 		t.Errorf("%s needs version %d", name, v)
 	}
-	if v, name := Needed(&paint{Next: &paint{Coats: []colour{red, blue}}}); v != 2 || name != "format.colour(2)" {
+	if v, name := Needed(&paint{Next: &paint{Coats: []colour{red, blue}}}); v != 2 || name != "since.colour(2)" {
 		t.Errorf("%q needs version %d", name, v)
 	}
 }
