@@ -9,7 +9,7 @@ and an ID that ran twice after `fletch recover` ([bug 2100](bugs/bug-2100-an-id-
 The decision with the wrong input was the inquiry: it read the tables, when the evidence was in the logs.
 
 ## The design
-The entry itself has the mark, and an inquiry reads the logs. The four rules and their argument are in `internal/core/node/neighbours.go`, and `spec/marks.pml` checks them.
+The entry itself has the mark, and an inquiry reads the logs. The four rules and their argument are in `internal/core/witness/neighbours.go`, and `spec/marks.pml` checks them.
 
 `TestRandomRestoresLeaveOneCopyOfEachObject` restores three to eight of eight simulated proxies amid moves, and an operator follows the status:
 

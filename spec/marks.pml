@@ -1,6 +1,6 @@
 /*
  * How the shelves' logs stay consistent with each other when disks go back: the four rules of
- * internal/core/node/neighbours.go.
+ * internal/core/witness/neighbours.go.
  *
  * One object moves among three shelves. A move is three entries: the give, the take, and the giver's forgetting
  * of the parcel. rejoin.pml has the voters one by one. Here a shelf is the longest log on its voters' running disks.

@@ -1,6 +1,6 @@
 /*
  * How a write gets its witness, and how the witnesses are asked:
- * internal/core/node/{witness,marksaver,secondwitness,termcheck}.go.
+ * internal/core/witness.
  *
  * rejoin.pml has the voters one by one. Here they are one group, which restarts as a whole, with its own
  * disks or with copies from before the write. Two proxies are outside it. They may crash at any time, but

@@ -9,7 +9,7 @@ The voters are restored from copies, and serve the old value without an error.
 
 **Cause.** Only the success of a write waited for that witness. A read, a rejection, a listing, a watch and a message to an endpoint can all show the same commit.
 
-**Fix.** From cluster version 3 they all wait (`node/witnessed.go`).
+**Fix.** From cluster version 3 they all wait (`witness/waits.go`).
 
 A proxy also asked only the 16 nearest witnesses, which in a large region are all its neighbours. If those were out of reach it went without, though hundreds of others ran. It now takes four of each region first.
 

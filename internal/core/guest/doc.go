@@ -32,7 +32,7 @@
 // # What else must hold
 //
 // Old disks. Both messages carry the mark of their sender's commit, which the receiver logs before it acts, as for
-// a parcel (node/neighbours.go). A client's answer has the host's mark, and waits for that one's witnesses.
+// a parcel (witness/neighbours.go). A client's answer has the host's mark, and waits for that one's witnesses.
 //
 // Backups. Both carry their sender's last marker, which the receiver logs first. So only one case is left: a party is
 // served before its host's marker, and back after its home's. The home's part of the cut therefore waits for the parties that

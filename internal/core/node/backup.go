@@ -11,7 +11,7 @@ import (
 
 // Part returns a shelf's part of a cut, or nil if this proxy has none, or its marker has no witness yet.
 func (n *Node) Part(cut atlas.Version, shelf object.ShelfID) *backup.Part {
-	if part := n.replicas.parts.Find(cut, shelf); part != nil && n.witness.covers(shelf, part.CapturedAt) {
+	if part := n.replicas.parts.Find(cut, shelf); part != nil && n.witness.Covers(shelf, part.CapturedAt) {
 		return part
 	}
 	return nil
@@ -20,7 +20,7 @@ func (n *Node) Part(cut atlas.Version, shelf object.ShelfID) *backup.Part {
 // witnessParts finds witnesses for new parts, before anybody asks for those.
 func (r *replicaSet) witnessParts() {
 	for shelf, part := range r.parts.All {
-		r.witness.covers(shelf, part.CapturedAt)
+		r.witness.Covers(shelf, part.CapturedAt)
 	}
 }
 

@@ -125,7 +125,7 @@ func (n *Node) ProveFeedEnd(id object.ShelfID, done func(atlas.Version)) {
 
 // AwaitWitness calls done once a shelf's records in the store have a witness, or with false if there is no room to wait.
 func (n *Node) AwaitWitness(id object.ShelfID, done func(bool)) {
-	n.witness.whenWitnessed(id, n.env.Now, done)
+	n.witness.WhenWitnessed(id, n.env.Now, done)
 }
 
 func versionKnowingTakers(a *atlas.Atlas, state *shelf.State) atlas.Version {

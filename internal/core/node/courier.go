@@ -26,7 +26,7 @@ func (s *shelfReplica) deliver() (delivered bool) {
 		s.courierBatches = s.courierBatches[1:]
 		for i := 0; committed && i < len(batch.Messages); i++ {
 			relay := batch.Messages[i]
-			relay.Mark = s.set.witness.committed(s.id)
+			relay.Mark = s.set.witness.Committed(s.id)
 			s.set.env.Send(relay.To, &relay)
 			delivered = true
 		}

@@ -10,10 +10,11 @@ import (
 	"github.com/halden-market/fletch/internal/core/locate"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/core/witness"
 )
 
 func newHeartbeat(f *fixture) *heartbeat {
-	return &heartbeat{env: f.Env, host: new(replica.Host), record: new(fitness.Record), router: locate.NewRouter(f.Env), rand: fixedRand(), witness: newWitness(f.Env, &replicaSet{}, nil), stolen: new(fitness.Host).Stolen}
+	return &heartbeat{env: f.Env, host: new(replica.Host), record: new(fitness.Record), router: locate.NewRouter(f.Env), rand: fixedRand(), witness: witness.New(f.Env, nil, nil, nil, nil), stolen: new(fitness.Host).Stolen}
 }
 
 func TestOnlyAnotherRegionShowsThatAProxyIsNotCutOff(t *testing.T) {

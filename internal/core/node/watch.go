@@ -54,9 +54,5 @@ func (n *Node) drainWatched() {
 
 // onWatchAnswer has a state wait, like an answer, for its mark to reach the disk, since this proxy may be the commit's only witness.
 func (n *Node) onWatchAnswer(m *wire.WatchAnswer) {
-	n.witness.saver.afterSave(&wire.Answer{Mark: m.Mark, Outcome: object.Outcome{Result: m.State.Value}}, func(saved *wire.Answer) {
-		if saved != nil {
-			n.gate.PassState(m, n.feeds.OnAnswer)
-		}
-	})
+	n.witness.AfterSave(m, func() { n.gate.PassState(m, n.feeds.OnAnswer) })
 }

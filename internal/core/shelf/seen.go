@@ -8,7 +8,7 @@ import (
 )
 
 // Seen marks the last commit of each other shelf on which a state rests, in the order of their IDs.
-// node/neighbours.go says what that is for.
+// witness/neighbours.go says what that is for.
 type Seen []object.Mark
 
 // Covers reports whether it has that mark, or a later one of the same shelf.

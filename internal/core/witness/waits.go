@@ -1,4 +1,4 @@
-package node
+package witness
 
 import (
 	"cmp"
@@ -8,13 +8,13 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-// News of a commit waits for a secondWitness in one of three places: an answer at its origin (confirm), other
-// messages at their sender (delays), and what leaves by the shell before that may have it (whenWitnessed): a message to an endpoint,
+// News of a commit waits for a secondWitness in one of three places: an answer at its origin (Confirm), other
+// messages at their sender (Delays), and what leaves by the shell before that may have it (WhenWitnessed): a message to an endpoint,
 // a feed's records, or a part of a cut.
 
-// confirm releases an answer for use at this proxy, once all that it shows has its witnesses. With no room to wait, it releases nil.
-func (w *witness) confirm(a *wire.Answer, release func(*wire.Answer)) {
-	mark := cmp.Or(a.Mark, w.committed(a.Shelf)) // an answer of this proxy's own may have none
+// Confirm releases an answer for use at this proxy, once all that it shows has its witnesses. With no room to wait, it releases nil.
+func (w *Witness) Confirm(a *wire.Answer, release func(*wire.Answer)) {
+	mark := cmp.Or(a.Mark, w.Committed(a.Shelf)) // an answer of this proxy's own may have none
 	if a.Outcome.Status.Refused() {
 		mark = object.Mark{}
 	}
@@ -26,24 +26,33 @@ func (w *witness) confirm(a *wire.Answer, release func(*wire.Answer)) {
 	if waits := w.second.want(mark); !waits {
 		saved(a)
 	} else if held := w.second.hold(mark, a.Outcome.Size(), func() { saved(a) }); held {
-		w.onHeld(a, 2*witnessPatience)
+		w.OnHeld(a, 2*witnessPatience)
 	} else {
 		release(nil)
 	}
 }
 
-// delays takes over a message, and reports that it did, if it may leave only once a commit has a witness. With no room to wait, it is lost.
-func (w *witness) delays(to object.ProxyID, m wire.Message) bool {
+// AfterSave calls then once a watched state's mark is on this disk, unless there is no room to wait. Its sender has seen to any second witness.
+func (w *Witness) AfterSave(m *wire.WatchAnswer, then func()) {
+	w.saver.afterSave(&wire.Answer{Mark: m.Mark, Outcome: object.Outcome{Result: m.State.Value}}, func(saved *wire.Answer) {
+		if saved != nil {
+			then()
+		}
+	})
+}
+
+// Delays takes over a message, and reports that it did, if it may leave only once a commit has a witness. With no room to wait, it is lost.
+func (w *Witness) Delays(to object.ProxyID, m wire.Message) bool {
 	mark := w.owed(to, m)
 	waits := w.second.want(mark)
 	if waits {
-		w.second.hold(mark, payloadOf(m), func() { w.transmit(to, m) })
+		w.second.hold(mark, payloadOf(m), func() { w.Transmit(to, m) })
 	}
 	return waits
 }
 
 // owed marks the commit that a message tells of, if its receiver will not see to a witness.
-func (w *witness) owed(to object.ProxyID, m wire.Message) object.Mark {
+func (w *Witness) owed(to object.ProxyID, m wire.Message) object.Mark {
 	view := w.env.View
 	witnesses := func(members []object.ProxyID) bool {
 		return view.Proxy(to) != nil && reliableWitness(view, view.Proxy(to), members)
@@ -51,30 +60,30 @@ func (w *witness) owed(to object.ProxyID, m wire.Message) object.Mark {
 	mark, id := wire.MarkOf(m)
 	switch m := m.(type) {
 	case *wire.NamesResponse: // the receivers of these six note no mark, and so cannot tell if one has outlasted an inquiry
-		return w.committed(m.From)
+		return w.Committed(m.From)
 	case *wire.FollowUpsResponse:
-		return w.committed(m.From)
+		return w.Committed(m.From)
 	case *wire.UpdateDirectory:
-		return w.committed(m.From)
+		return w.Committed(m.From)
 	case *wire.DirectoryUpdated:
-		return w.committed(m.From)
+		return w.Committed(m.From)
 	case *wire.GiveCommitted:
-		return w.committed(m.Giver)
+		return w.Committed(m.Giver)
 	case *wire.Fenced:
 		if len(m.Took) > 0 {
-			return w.committed(m.Taker)
+			return w.Committed(m.Taker)
 		}
 	case *wire.WatchAnswer:
 		if !witnesses(view.Members(id)) {
-			return w.committed(id)
+			return w.Committed(id)
 		}
 	case *wire.Flush: // it must follow its parcel
 		if !logsMarks(view) && !witnesses(view.Members(m.From)) {
-			return w.committed(m.From)
+			return w.Committed(m.From)
 		}
 	default:
 		if !logsMarks(view) && moves(m) && !witnesses(view.Members(id)) {
-			return cmp.Or(*mark, w.committed(id)) // a message to this proxy has none
+			return cmp.Or(*mark, w.Committed(id)) // a message to this proxy has none
 		}
 		// It might arrive after an inquiry that has not waited for its receiver.
 		if mark != nil && !witnesses(nil) {
@@ -95,14 +104,14 @@ func moves(m wire.Message) bool {
 	return false
 }
 
-// whenWitnessed calls done once all that a shelf had committed here by some time has a witness,
+// WhenWitnessed calls done once all that a shelf had committed here by some time has a witness,
 // or with false if there is no room to wait. One wait covers a whole backlog.
-func (w *witness) whenWitnessed(id object.ShelfID, at time.Duration, done func(bool)) {
+func (w *Witness) WhenWitnessed(id object.ShelfID, at time.Duration, done func(bool)) {
 	if at < w.witnessedAt[id] {
 		done(true)
 		return
 	}
-	mark, now := w.committed(id), w.env.Now
+	mark, now := w.Committed(id), w.env.Now
 	release := func() {
 		w.witnessedAt[id] = max(w.witnessedAt[id], now)
 		done(true)
@@ -114,9 +123,9 @@ func (w *witness) whenWitnessed(id object.ShelfID, at time.Duration, done func(b
 	}
 }
 
-// covers reports whether all that a shelf had committed here by some time has a witness. If not, it has one asked.
-func (w *witness) covers(id object.ShelfID, at time.Duration) (witnessed bool) {
-	w.whenWitnessed(id, at, func(found bool) { witnessed = found })
+// Covers reports whether all that a shelf had committed here by some time has a witness. If not, it has one asked.
+func (w *Witness) Covers(id object.ShelfID, at time.Duration) (witnessed bool) {
+	w.WhenWitnessed(id, at, func(found bool) { witnessed = found })
 	return witnessed
 }
 

@@ -1,4 +1,4 @@
-package node
+package witness
 
 import (
 	"testing"
@@ -6,18 +6,18 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/envtest"
 )
 
 func TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked(t *testing.T) {
-	f := newFixture()
+	f := envtest.New()
 	f.View.Format, f.View.Shelves = format.At(format.Oldest), nil
-	w := newWitness(f.Env, &replicaSet{env: f.Env, host: &replica.Host{}}, nil)
+	w := New(f.Env, nil, nil, lone{}, nil)
 	answer := &wire.Answer{Shelf: 1, Mark: object.Mark{Shelf: 1, Term: 2, Index: 3}}
 	passed := 0
 	take := func(from object.ProxyID, m wire.Message) {
-		if w.hear(m); !w.holds(from, m) {
+		if w.Hear(m); !w.Holds(from, m) {
 			passed++
 		}
 	}
@@ -25,8 +25,7 @@ func TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked(t *testing.T) 
 		t.Fatal("it has passed without a witness")
 	}
 	f.View.Shelves = []atlas.Shelf{{ID: 1}}
-	w.tick()
-	w.unmarked.retry(take)
+	take(2, answer)
 	if passed != 1 || w.Mark(1) != answer.Mark {
 		t.Errorf("it has passed %d times, and the mark is %v", passed, w.Mark(1))
 	}
@@ -34,7 +33,7 @@ func TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked(t *testing.T) 
 
 // crowdedSecondWitness has many neighbours, and four other proxies.
 func crowdedSecondWitness() *secondWitness {
-	f := newFixture()
+	f := envtest.New()
 	a := f.View.Edit()
 	a.Format, a.Shelves = format.At(format.Oldest), []atlas.Shelf{{ID: 1}}
 	a.Shelves[0].Voters = []object.ProxyID{1}
@@ -57,8 +56,8 @@ func BenchmarkMarkOfAnAnswer(b *testing.B) {
 	w, answer := newVoter(b, format.Newest), &wire.Answer{Shelf: 1}
 	for b.Loop() {
 		answer.Mark = object.Mark{}
-		w.stamp(answer)
-		w.hear(answer)
+		w.Stamp(answer)
+		w.Hear(answer)
 	}
 	if w.Mark(1).Index == 0 {
 		b.Fatal("no mark was noted")

@@ -1,50 +1,62 @@
-package node
+package witness
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/sim/envtest"
 )
 
 const fellowVoter object.ProxyID = 2
 
+// lone has at most a replica of shelf 1.
+type lone struct {
+	Replicas
+	group *replica.Group
+}
+
+func (l lone) ShelfGroup(object.ShelfID) *replica.Group { return l.group }
+
+type stateless struct{ replica.Machine }
+
+func (stateless) Restore(*replica.Snapshot) error { return nil }
+func (stateless) Size() int                       { return 0 }
+
 // voter is a proxy that votes in shelf 1, and what it has sent.
 type voter struct {
-	*witness
+	*Witness
 	sent []wire.Message
 }
 
 func newVoter(tb testing.TB, version format.Version) *voter {
-	f := newFixture()
+	f := envtest.New()
 	a := f.View.Edit()
 	a.Format, a.Shelves = format.At(version), []atlas.Shelf{{ID: 1}}
 	a.Shelves[0].Voters = []object.ProxyID{1, fellowVoter}
 	f.Adopt(atlas.NewView(a))
-	replicas := &replicaSet{env: f.Env, host: &replica.Host{Self: 1, Rand: fixedRand()}, recorder: changefeed.NewRecorder(nil)}
-	replicas.host.Start()
-	s := &shelfReplica{set: replicas, id: 1}
-	var err error
-	if s.group, err = replica.Create(replicas.host, 1, replica.Genesis(replica.Plan{Voters: []object.ProxyID{1}}, 0, nil), s); err != nil {
+	host := &replica.Host{Self: 1, Rand: rand.New(rand.NewPCG(1, 2))}
+	host.Start()
+	group, err := replica.Create(host, 1, replica.Genesis(replica.Plan{Voters: []object.ProxyID{1}}, 0, nil), stateless{})
+	if err != nil {
 		tb.Fatal(err)
 	}
-	replicas.shelves = append(replicas.shelves, s)
-	v := &voter{witness: newWitness(f.Env, replicas, nil)}
-	v.transmit = func(_ object.ProxyID, m wire.Message) { v.sent = append(v.sent, m) }
+	v := &voter{Witness: New(f.Env, host, nil, lone{group: group}, nil)}
+	v.Transmit = func(_ object.ProxyID, m wire.Message) { v.sent = append(v.sent, m) }
 	return v
 }
 
 func (v *voter) send(messages ...wire.Message) {
 	for _, m := range messages {
-		if v.stamp(m); !v.delays(fellowVoter, m) {
-			v.transmit(fellowVoter, m)
+		if v.Stamp(m); !v.Delays(fellowVoter, m) {
+			v.Transmit(fellowVoter, m)
 		}
 	}
 }
@@ -63,7 +75,7 @@ func TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne(t *testing
 		}{
 			"a parcel and its flush": {[]wire.Message{parcel(false), &wire.Flush{From: 1}}, unlogged},
 			"an express parcel":      {[]wire.Message{parcel(true)}, unlogged},
-			"a courier's parcel":     {[]wire.Message{&wire.Relay{Message: wire.Append(nil, parcel(false)), Mark: newVoter(t, version).committed(1)}}, unlogged},
+			"a courier's parcel":     {[]wire.Message{&wire.Relay{Message: wire.Append(nil, parcel(false)), Mark: newVoter(t, version).Committed(1)}}, unlogged},
 			"a take":                 {[]wire.Message{&wire.Taken{Taker: 1}}, unlogged},
 			"a take behind a fence":  {[]wire.Message{&wire.Fenced{Taker: 1, Took: make([]shelf.Took, 1)}}, true},
 			"an express give":        {[]wire.Message{&wire.GiveCommitted{Giver: 1}}, true},
@@ -76,12 +88,12 @@ func TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne(t *testing
 					t.Fatalf("a %T has left", v.sent[0])
 				}
 				if c.waits {
-					v.witnessed(v.committed(1))
+					v.witnessed(v.Committed(1))
 				}
 				if !reflect.DeepEqual(v.sent, c.messages) {
 					t.Errorf("it has sent %v", v.sent)
 				}
-				if mark, _ := wire.RestsOn(c.messages[0]); !unlogged && mark != nil && *mark != v.committed(1) {
+				if mark, _ := wire.RestsOn(c.messages[0]); !unlogged && mark != nil && *mark != v.Committed(1) {
 					t.Errorf("it has the mark %v", *mark)
 				}
 			})
@@ -91,13 +103,13 @@ func TestNoPartOfAMoveReachesAVoterBeforeItHasAWitnessOrALogThatIsOne(t *testing
 
 // The origin is no voter, so it is the commit's witness, and must still be one after a crash.
 func TestAnAnswerWaitsUntilItsMarkIsOnItsOriginsDisk(t *testing.T) {
-	f := newFixture()
+	f := envtest.New()
 	a := f.View.Edit()
 	a.Shelves = []atlas.Shelf{{ID: 1, Voters: []object.ProxyID{2, 3, 5}}}
 	f.Adopt(atlas.NewView(a))
-	w, mark, released := newWitness(f.Env, &replicaSet{env: f.Env}, nil), object.Mark{Shelf: 1, Term: 2, Index: 7}, false
+	w, mark, released := New(f.Env, nil, nil, lone{}, nil), object.Mark{Shelf: 1, Term: 2, Index: 7}, false
 	w.note(wire.KnownMark{Mark: mark})
-	w.confirm(&wire.Answer{Shelf: 1, Holder: 2, Mark: mark}, func(a *wire.Answer) { released = a != nil })
+	w.Confirm(&wire.Answer{Shelf: 1, Holder: 2, Mark: mark}, func(a *wire.Answer) { released = a != nil })
 	w.saver.endRound(f.Now, true, w.known, func() uint64 { return 1 })
 	early := released
 	if w.saver.synced(1); early || !released {

@@ -1,4 +1,4 @@
-package node
+package witness
 
 import (
 	"cmp"
@@ -78,8 +78,8 @@ type logsOf struct {
 func logsMarks(view *atlas.View) bool { return view.Format.InUse >= wire.LoggedMarksSince }
 
 // allow judges a complete inquiry. If it returns false, it takes a later one.
-func (n *neighbours) allow(own *shelfReplica, answered func(object.ProxyID) bool, known func(object.ShelfID) object.Mark) bool {
-	wait := n.waits[own.id]
+func (n *neighbours) allow(own Replica, answered func(object.ProxyID) bool, known func(object.ShelfID) object.Mark) bool {
+	wait := n.waits[own.ID]
 	if wait == nil {
 		wait = &neighbourWait{wentBack: map[object.ShelfID]bool{}}
 	}
@@ -88,7 +88,7 @@ func (n *neighbours) allow(own *shelfReplica, answered func(object.ProxyID) bool
 	for i := range view.Shelves {
 		other := &view.Shelves[i]
 		switch of := logs[other.ID]; {
-		case other.ID == own.id || other.Ended() || other.State == atlas.Creating || of.led:
+		case other.ID == own.ID || other.Ended() || other.State == atlas.Creating || of.led:
 			delete(wait.wentBack, other.ID)
 		case of.voters <= len(other.Voters)/2:
 		case earlier[other.ID].Compare(of.longest.Last) > 0:
@@ -98,13 +98,13 @@ func (n *neighbours) allow(own *shelfReplica, answered func(object.ProxyID) bool
 			wait.lacked[other.ID] = known(other.ID)
 		}
 	}
-	wait.unproven = own.missedRecovery() || wait.unmarked && len(wait.wentBack) == 0
+	wait.unproven = own.missedRecovery(view) || wait.unmarked && len(wait.wentBack) == 0
 	wait.diverged = diverged(logs)
 	if len(wait.lacked) == 0 && !wait.lasts() {
-		delete(n.waits, own.id)
+		delete(n.waits, own.ID)
 		return true
 	}
-	n.waits[own.id] = wait
+	n.waits[own.ID] = wait
 	return false
 }
 
@@ -153,32 +153,36 @@ func (w *neighbourWait) askAt() time.Duration {
 	return w.judgedAt
 }
 
-// explain adds to a replica's state why it waits.
-func (n *neighbours) explain(state *ReplicaState) {
-	if wait := n.waits[state.ID]; wait != nil {
-		state.AwaitsShelf = len(wait.wentBack)+len(wait.diverged) > 0
-		state.Diverged = slices.Contains(wait.diverged, state.ID)
-		state.Unproven = wait.unproven && !state.AwaitsShelf
+// Wait is why the voters of a shelf do not go on, though the witnesses have answered.
+type Wait struct{ AwaitsShelf, Diverged, Unproven bool }
+
+// Wait is empty unless this proxy's inquiry for a shelf has found something.
+func (w *Witness) Wait(id object.ShelfID) Wait {
+	wait := w.neighbours.waits[id]
+	if wait == nil {
+		return Wait{}
 	}
+	awaits := len(wait.wentBack)+len(wait.diverged) > 0
+	return Wait{AwaitsShelf: awaits, Diverged: slices.Contains(wait.diverged, id), Unproven: wait.unproven && !awaits}
 }
 
-// logMarks is rule 1, for a message that the leader is about to get.
-func (s *shelfReplica) logMarks(m wire.Message) {
+// LogMarks is rule 1, for a message that a shelf's leader is about to get.
+func (w *Witness) LogMarks(m wire.Message, leader interface{ RestOn(object.Mark) }) {
 	mark, from := wire.RestsOn(m)
-	if mark == nil || !logsMarks(s.set.env.View) {
+	if mark == nil || !logsMarks(w.env.View) {
 		return
 	}
-	s.leader.RestOn(cmp.Or(*mark, s.set.witness.committed(from))) // a message of this proxy's own has none
+	leader.RestOn(cmp.Or(*mark, w.Committed(from))) // a message of this proxy's own has none
 	if offer, moves := m.(*wire.Parcel); moves {
 		for _, mark := range offer.Seen {
-			s.leader.RestOn(mark)
+			leader.RestOn(mark)
 		}
 	}
 }
 
 // seen has the marks in the whole log.
-func (s *shelfReplica) seen() shelf.Seen {
-	seen := slices.Clone(s.state.Seen)
+func (s Replica) seen() shelf.Seen {
+	seen := slices.Clone(s.State.Seen)
 	for c := range s.unapplied {
 		if c.Saw != nil {
 			seen.Add(*c.Saw)
@@ -188,14 +192,13 @@ func (s *shelfReplica) seen() shelf.Seen {
 }
 
 // missedRecovery reports whether a shelf has been given up since this log last served. A leader that serves fences all those.
-func (s *shelfReplica) missedRecovery() bool {
-	view := s.set.env.View
-	if planned := view.Shelf(s.id); planned == nil || planned.State == atlas.Creating || planned.Ended() {
+func (s Replica) missedRecovery(view *atlas.View) bool {
+	if planned := view.Shelf(s.ID); planned == nil || planned.State == atlas.Creating || planned.Ended() {
 		return false
 	}
 	var unfenced []shelf.Fence
 	for i := range view.Shelves {
-		if id := view.Shelves[i].ID; view.IsLost(id) && !s.state.FencedLost(id) {
+		if id := view.Shelves[i].ID; view.IsLost(id) && !s.State.FencedLost(id) {
 			unfenced = append(unfenced, *shelf.FenceLost(id).Fence)
 		}
 	}
@@ -206,11 +209,11 @@ func (s *shelfReplica) missedRecovery() bool {
 }
 
 // unapplied yields the changes in the log that the state lacks.
-func (s *shelfReplica) unapplied(yield func(*shelf.Change) bool) {
-	for data := range s.group.Unapplied {
+func (s Replica) unapplied(yield func(*shelf.Change) bool) {
+	for data := range s.Group.Unapplied {
 		var entry shelf.Entry
 		if _, err := entry.UnmarshalMsg(data); err != nil {
-			panic(fmt.Sprintf("shelf %d: %v", s.id, err))
+			panic(fmt.Sprintf("shelf %d: %v", s.ID, err))
 		}
 		for i := range entry {
 			if !yield(&entry[i]) {
@@ -221,12 +224,12 @@ func (s *shelfReplica) unapplied(yield func(*shelf.Change) bool) {
 }
 
 // logEnd describes a replica to a proxy that asks on behalf of some shelves.
-func (s *shelfReplica) logEnd(askers []object.ShelfID) wire.LogEnd {
-	end := wire.LogEnd{Last: s.group.State().Last, Leads: s.leads()}
+func (s Replica) logEnd(view *atlas.View, askers []object.ShelfID) wire.LogEnd {
+	end := wire.LogEnd{Last: s.Group.State().Last, Leads: s.Leads}
 	switch {
-	case logsMarks(s.set.env.View):
-		end.Terms = s.group.Terms()
-		if s.group.Leader() == 0 {
+	case logsMarks(view):
+		end.Terms = s.Group.Terms()
+		if s.Group.Leader() == 0 {
 			end.Seen = s.seen()
 		}
 	case end.Leads:
