@@ -192,7 +192,7 @@ func rushShares(r *Run) {
 	began := time.Now()
 	c.crowd(clients, 10*time.Second, func(client int) {
 		who, warm := min(1, client/len(proxies)%6), time.Since(began) > 3*time.Second
-		request := load.Request(load.Call("browse", 3000, []string{hot}))
+		request := load.Request(load.Call("browse_slowly", slowTurns, []string{hot}))
 		request.Token = tokens[who]
 		reply := proxies[client%len(proxies)].Send(request)
 		if warm {
