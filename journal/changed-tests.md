@@ -848,3 +848,9 @@ A second reader compared the named tests that changed, and agrees. Of those that
 `TestGoingStraightToHoldersSavesWorkUnlessTheyAreBusy` demanded a saving of 6% from one seed, and got 5.87. It now demands the same of the mean of eight, which that seed may miss alone.
 The saving has really shrunk: those seeds gave 6.6 to 7.6% at 8ec7f463, and give 5.9 to 6.9. An operation costs 4% less without it than it did, and 3.5% less with it.
 A second reader judged the new test **easier**, since it passes code that the old one refused. It tests a cost, and no fault.
+
+## The shortcut's differential test, and a revoked token
+| Test | A second reader's verdict |
+|---|---|
+| `TestTheShortcutAgreesWithTheInterpreter` | The share that the shortcut must serve fell from a third of 20,000 programs to a quarter of 28,000, which is more programs. **But the count had become looser:** it was of another call than the one compared, and included calls that stop for a missing object. It now counts only compared calls that reach an outcome, and 8,792 do. Ignoring the error's text for a missing object is justified: only the found keys of such a run are used, and those are compared |
+| `TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk` | Back, with its three demands and its limits. The atlas now fails while three leavers are still on its roll, so they can help to recover it. With the rule broken, the proxy goes by the revoked token |

@@ -117,7 +117,7 @@ func (o *oneObject) Object(key object.Key) *object.Object {
 	return (*object.Object)(o)
 }
 
-// compareWithInterpreter runs a call on drawn values, and reports whether the shortcut has served it.
+// compareWithInterpreter runs a call on drawn values, and reports whether the shortcut has brought it to an outcome.
 // The call must also come to the same, at the same price, whatever its machine has run before.
 func compareWithInterpreter(t *testing.T, source string, seed uint64) (served bool) {
 	module, err := Compile("m", source)
@@ -134,7 +134,11 @@ func compareWithInterpreter(t *testing.T, source string, seed uint64) (served bo
 	m := module.idle[0]
 	m.meter.reset(m.chain, nil, shortcutSteps*StepTime)
 	m.context = context{machine: m, op: op, given: ctx, shelf: shelf}
-	_, err = m.runBy(m.shortcut.call, op, []object.Value{values[1], values[2], values[0]})
+	_, err = m.runBy(m.shortcut.call, op, values)
+	served = (err == nil || isVerdict(err)) && !got.Lacking
+	m.meter.reset(m.chain, nil, shortcutSteps*StepTime)
+	m.context = context{machine: m, op: op, given: ctx, shelf: shelf}
+	_, _ = m.runBy(m.shortcut.call, op, []object.Value{values[1], values[2], values[0]})
 	if again, costAgain := module.RunOn(shelf, ctx, op, values, nil, MaxTime); !reflect.DeepEqual(got, again) || cost != costAgain {
 		t.Fatalf("%s\nat first: %s, %+v\nthen: %s, %+v", source, show(got), cost, show(again), costAgain)
 	}
@@ -146,7 +150,7 @@ func compareWithInterpreter(t *testing.T, source string, seed uint64) (served bo
 	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("%s\nseed %d\nthe shortcut: %s\nthe interpreter: %s", source, seed, show(got), show(want))
 	}
-	return err == nil || isVerdict(err)
+	return served
 }
 
 func TestTheShortcutAgreesWithTheInterpreter(t *testing.T) {
