@@ -53,7 +53,11 @@ func (c *Cluster) checkFormatOf(value any) {
 		return
 	}
 	if m, isMessage := value.(wire.Message); isMessage {
-		value = unwrapped(m)
+		m = unwrapped(m)
+		if needed := wire.Since(m); needed > inUse {
+			violate("%T is used at cluster version %d, and needs %d", m, inUse, needed)
+		}
+		value = m
 	}
 	if needed, name := since.Needed(value); needed > inUse {
 		violate("%s is used at cluster version %d, and needs %d", name, inUse, needed)

@@ -90,9 +90,8 @@ var nextRelease = []edit{
 	// A field of the commonest message, and a kind of message.
 	{"replica/message.go", lastField("Message"), "Polite bool `since:\"NEXT\"`\n"},
 	{"wire/messages.go", endOfFile, "\ntype Greeting struct{ Words string }\n"},
-	{"wire/codec.go", `(?m)^import \(\n`, "\"github.com/halden-market/fletch/internal/core/format\"\n"},
 	{"wire/codec.go", `(?m)^var kinds = .*\n(?:\t.*\n)*`, "kind[Greeting],\n"},
-	{"wire/codec.go", endOfFile, "\nfunc (*Greeting) Since() format.Version { return NEXT }\n"},
+	{"wire/codec.go", `(?m)^var firstKinds = .*\n`, "NEXT: new(Greeting),\n"},
 	{"node/node.go", firstLine("(n *Node) send(to object.ProxyID, m wire.Message)"), `
 		if n.env.View.Format.InUse >= NEXT {
 			switch m := m.(type) {

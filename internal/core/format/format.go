@@ -101,8 +101,7 @@ func (r Range) String() string {
 	return fmt.Sprintf("cluster versions %d to %d", r.Oldest, r.Newest)
 }
 
-// Added is implemented by each kind of message that the first version did not have, and by each
-// enumeration that has gained a constant. There it gives 0 for the values that were always there.
+// Added is implemented by each enumeration that has gained a constant. It gives 0 for the values that were always there.
 type Added interface {
 	Since() Version
 }

@@ -1,7 +1,5 @@
 package wire
 
-import "github.com/halden-market/fletch/internal/core/format"
-
 //go:generate go run -C ../../../tools ./encoders $PWD/confirm.go confirm_gen.go
 //msgp:tuple ConfirmDisk DiskConfirmed
 
@@ -11,14 +9,8 @@ type ConfirmDisk struct {
 	Run       uint64
 }
 
-// Since implements format.Added.
-func (*ConfirmDisk) Since() format.Version { return 3 }
-
 // DiskConfirmed answers with the sender's run. It has obeyed if the request named that.
 type DiskConfirmed struct {
 	Request ConfirmDisk
 	Run     uint64
 }
-
-// Since implements format.Added.
-func (*DiskConfirmed) Since() format.Version { return 3 }

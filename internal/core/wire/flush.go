@@ -3,7 +3,6 @@ package wire
 import (
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -25,12 +24,6 @@ type Flushed struct {
 	Term, Step uint64
 	Way        time.Duration
 }
-
-// Since implements format.Added.
-func (*Flush) Since() format.Version { return 2 }
-
-// Since implements format.Added.
-func (*Flushed) Since() format.Version { return 2 }
 
 // Addressee implements ShelfMessage.
 func (m *Flush) Addressee() object.ShelfID { return m.To }

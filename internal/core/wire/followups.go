@@ -3,7 +3,6 @@ package wire
 import (
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -85,9 +84,6 @@ type DropRequest struct {
 // Addressee implements ShelfMessage.
 func (m *DropRequest) Addressee() object.ShelfID { return m.To }
 
-// Since implements format.Added.
-func (*DropRequest) Since() format.Version { return 2 }
-
 // DropResponse answers a DropRequest, once that has committed.
 type DropResponse struct {
 	From      object.ShelfID
@@ -101,6 +97,3 @@ type DropResponse struct {
 	// Recall, if set, is for how long the shelf has lost sight of none that was on its way to another.
 	Recall time.Duration `since:"3"`
 }
-
-// Since implements format.Added.
-func (*DropResponse) Since() format.Version { return 2 }

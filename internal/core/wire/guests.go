@@ -85,9 +85,3 @@ func (m *Party) Addressee() object.ShelfID { return m.Host }
 
 // Addressee implements ShelfMessage.
 func (m *Replies) Addressee() object.ShelfID { return m.Served.Home }
-
-// Since implements format.Added.
-func (*Party) Since() format.Version { return GuestsSince }
-
-// Since implements format.Added.
-func (*Replies) Since() format.Version { return GuestsSince }

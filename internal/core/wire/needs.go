@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -14,6 +13,3 @@ type Needs struct {
 	RequestID uint64
 	Keys      []object.Key
 }
-
-// Since implements format.Added.
-func (*Needs) Since() format.Version { return 2 }

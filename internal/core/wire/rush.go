@@ -3,7 +3,6 @@ package wire
 import (
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -44,9 +43,6 @@ type SharedRead struct {
 	Uses           []uint32
 	Readers, Calls uint32
 }
-
-// Since says that the message is new in that version.
-func (*SharedRead) Since() format.Version { return 2 }
 
 // Addressee implements ShelfMessage.
 func (m *SharedRead) Addressee() object.ShelfID { return m.Shelf }

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
@@ -19,6 +18,3 @@ type Searches struct {
 	Of       []Sought
 	HopsLeft uint8 // after this one
 }
-
-// Since implements format.Added.
-func (*Searches) Since() format.Version { return 3 }

@@ -17,15 +17,9 @@ type TestimonyRequest struct {
 	Door  uint64
 }
 
-// Since implements format.Added.
-func (*TestimonyRequest) Since() format.Version { return DoorsSince }
-
 // Testimony says that the term is over. Taken is the last parcel that was taken in it or before, and Took has those beyond Fence.Given.
 type Testimony struct {
 	Request TestimonyRequest
 	Taken   uint64
 	Took    []shelf.Took
 }
-
-// Since implements format.Added.
-func (*Testimony) Since() format.Version { return DoorsSince }

@@ -23,9 +23,6 @@ func Field(field reflect.StructField) format.Version {
 // returns 0 if all of it has always been there. It is slow.
 func Needed(value any) (v format.Version, name string) {
 	var n need
-	if added, ok := value.(format.Added); ok {
-		n = need{added.Since(), fmt.Sprintf("%T", value)}
-	}
 	n.walk(reflect.ValueOf(value))
 	return n.version, n.name
 }
