@@ -16,7 +16,7 @@ import (
 // shelf has a leader, so it is not called stranded itself.
 func blockCentre(s *story.Stage) *sim.Machine {
 	view := atlas.NewView(s.Atlas())
-	centre, partner := s.MachineOf(view.Shelf(view.Centre()).Home), s.Shelf("seoul-1")
+	centre, partner := s.MachineOf(view.Shelf(view.Ranked()[0]).Home), s.Shelf("seoul-1")
 	express := story.Watch(s, func(l story.Sent[*wire.Parcel]) bool { return l.From == centre && l.Message.Parcel.Express })
 	for range 3 {
 		s.Succeeded(s.Do(centre.Name, s.Write(map[object.Key]string{s.Create(centre.Name): "1", s.Create("seoul-1"): "1", s.Create("seoul-1"): "1"})))
@@ -26,7 +26,7 @@ func blockCentre(s *story.Stage) *sim.Machine {
 	}
 	// Three of the partner's five voters die, and as few of the centre's as can be.
 	voters := slices.DeleteFunc(slices.Clone(view.Shelf(partner).Voters), func(id object.ProxyID) bool { return id == centre.ID() })
-	shared := func(id object.ProxyID) int { return min(slices.Index(view.Shelf(view.Centre()).Voters, id), 0) }
+	shared := func(id object.ProxyID) int { return min(slices.Index(view.Shelf(view.Ranked()[0]).Voters, id), 0) }
 	slices.SortStableFunc(voters[1:], func(a, b object.ProxyID) int { return shared(a) - shared(b) })
 	for _, id := range voters[:3] {
 		s.MachineOf(id).Kill()

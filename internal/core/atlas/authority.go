@@ -69,11 +69,7 @@ type KeyReport struct {
 
 // Authority finds an authority by its ID, or returns nil.
 func (a *Atlas) Authority(began Version) *Authority {
-	i := slices.IndexFunc(a.Authorities, func(ca Authority) bool { return ca.Began == began })
-	if i < 0 {
-		return nil
-	}
-	return &a.Authorities[i]
+	return find(a.Authorities, func(ca *Authority) bool { return ca.Began == began })
 }
 
 // NextAuthority is the one to which the cluster is rotating, or nil.
@@ -86,11 +82,7 @@ func (a *Atlas) NextAuthority() *Authority {
 
 // Keeper finds a proxy among the keepers, or returns nil.
 func (ca *Authority) Keeper(id object.ProxyID) *Keeper {
-	i := slices.IndexFunc(ca.Keepers, func(k Keeper) bool { return k.Proxy == id })
-	if i < 0 {
-		return nil
-	}
-	return &ca.Keepers[i]
+	return find(ca.Keepers, func(k *Keeper) bool { return k.Proxy == id })
 }
 
 // Entrusts reports whether a proxy should have the key.

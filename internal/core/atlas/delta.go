@@ -48,14 +48,9 @@ func (a *Atlas) Stamp(previous *Atlas) {
 			*changed = a.Version
 		}
 	}
-	stamp(&a.Changed.Regions, a.Regions, previous.Regions)
-	stamp(&a.Changed.Endpoints, a.Endpoints, previous.Endpoints)
-	stamp(&a.Changed.Erasures, a.Erasures, previous.Erasures)
-	stamp(&a.Changed.Modules, a.Modules, previous.Modules)
-	stamp(&a.Changed.Tokens, a.Tokens, previous.Tokens)
-	stamp(&a.Changed.Issuers, a.Issuers, previous.Issuers)
-	stamp(&a.Changed.Applied, a.Applied, previous.Applied)
-	stamp(&a.Changed.Authorities, a.Authorities, previous.Authorities)
+	for _, l := range a.lists(previous) {
+		stamp(l.changed, l.own, l.other)
+	}
 	for i := range a.Proxies {
 		p := &a.Proxies[i]
 		stamp(&p.Changed, p, previous.Proxy(p.ID))
@@ -123,29 +118,29 @@ func (a *Atlas) Complete(previous *Atlas) {
 
 // takeUnchanged replaces the lists that have not changed since a version with those of another atlas.
 func (a *Atlas) takeUnchanged(other *Atlas, since Version) {
-	if a.Changed.Authorities <= since {
-		a.Authorities = other.Authorities
+	for _, l := range a.lists(other) {
+		if *l.changed <= since {
+			reflect.ValueOf(l.own).Elem().Set(reflect.ValueOf(l.other).Elem())
+		}
 	}
-	if a.Changed.Regions <= since {
-		a.Regions = other.Regions
-	}
-	if a.Changed.Endpoints <= since {
-		a.Endpoints = other.Endpoints
-	}
-	if a.Changed.Erasures <= since {
-		a.Erasures = other.Erasures
-	}
-	if a.Changed.Modules <= since {
-		a.Modules = other.Modules
-	}
-	if a.Changed.Tokens <= since {
-		a.Tokens = other.Tokens
-	}
-	if a.Changed.Issuers <= since {
-		a.Issuers = other.Issuers
-	}
-	if a.Changed.Applied <= since {
-		a.Applied = other.Applied
+}
+
+// list points to one of the lists of ListVersions in two atlases, and to its version in the first.
+type list struct {
+	changed    *Version
+	own, other any
+}
+
+func (a *Atlas) lists(other *Atlas) []list {
+	return []list{
+		{&a.Changed.Regions, &a.Regions, &other.Regions},
+		{&a.Changed.Endpoints, &a.Endpoints, &other.Endpoints},
+		{&a.Changed.Modules, &a.Modules, &other.Modules},
+		{&a.Changed.Tokens, &a.Tokens, &other.Tokens},
+		{&a.Changed.Issuers, &a.Issuers, &other.Issuers},
+		{&a.Changed.Applied, &a.Applied, &other.Applied},
+		{&a.Changed.Authorities, &a.Authorities, &other.Authorities},
+		{&a.Changed.Erasures, &a.Erasures, &other.Erasures},
 	}
 }
 

@@ -77,19 +77,12 @@ func (r *FeedRemains) Of(feed Version) FeedLength {
 
 // Feed finds a feed, or returns nil.
 func (a *Atlas) Feed(id Version) *Feed {
-	return a.findFeed(func(f Feed) bool { return f.ID == id })
+	return find(a.Feeds, func(f *Feed) bool { return f.ID == id })
 }
 
 // FeedNamed finds a feed, or returns nil.
 func (a *Atlas) FeedNamed(name string) *Feed {
-	return a.findFeed(func(f Feed) bool { return f.Name == name })
-}
-
-func (a *Atlas) findFeed(is func(Feed) bool) *Feed {
-	if i := slices.IndexFunc(a.Feeds, is); i >= 0 {
-		return &a.Feeds[i]
-	}
-	return nil
+	return find(a.Feeds, func(f *Feed) bool { return f.Name == name })
 }
 
 // putFeed creates a feed, or changes the limits of the one with that name.

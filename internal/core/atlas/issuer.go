@@ -34,12 +34,7 @@ type IssuerKeys struct {
 
 // Issuer finds an issuer, or returns nil.
 func (a *Atlas) Issuer(name string) *Issuer {
-	for i := range a.Issuers {
-		if a.Issuers[i].Name == name {
-			return &a.Issuers[i]
-		}
-	}
-	return nil
+	return find(a.Issuers, func(i *Issuer) bool { return i.Name == name })
 }
 
 // checkNotOvertaken turns down a registration whose fetched keys may be older than the atlas's.

@@ -2,7 +2,6 @@ package atlas
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -38,20 +37,12 @@ func (m *Module) Find(version uint64) *Module {
 	if version == m.Version {
 		return m
 	}
-	if i := slices.IndexFunc(m.Earlier, func(e Module) bool { return e.Version == version }); i >= 0 {
-		return &m.Earlier[i]
-	}
-	return nil
+	return find(m.Earlier, func(e *Module) bool { return e.Version == version })
 }
 
 // Module finds a module that has been deployed, though it may have been removed since, or returns nil.
 func (a *Atlas) Module(name string) *Module {
-	for i := range a.Modules {
-		if a.Modules[i].Name == name {
-			return &a.Modules[i]
-		}
-	}
-	return nil
+	return find(a.Modules, func(m *Module) bool { return m.Name == name })
 }
 
 // checkCurrent refuses a deploy that was meant to replace another version. Its sender may have read an old atlas.

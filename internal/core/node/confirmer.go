@@ -56,10 +56,8 @@ func (c *confirmer) review(done func(Runs)) {
 	}
 	job := &confirmation{runs: Runs{}, reviews: true, endsAt: c.env.Now + reviewTime}
 	job.done = func([]string) { done(job.runs) }
-	for i := range c.env.View.Proxies {
-		if p := &c.env.View.Proxies[i]; p.State != atlas.Removed {
-			job.awaited = append(job.awaited, p)
-		}
+	for p := range c.env.View.Fleet {
+		job.awaited = append(job.awaited, p)
 	}
 	c.begin(job)
 }

@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -25,16 +24,6 @@ func (b *Bucket) pack(id object.BucketID) PackedBucket {
 
 func (p *PackedBucket) unpack() *Bucket {
 	return &Bucket{Moves: p.Moves, Atlas: p.Atlas, HighWater: p.HighWater, Directory: directoryOf(p.Directory)}
-}
-
-// Arrows lists some places in ascending order of key.
-func Arrows(places map[object.Key]object.Place) []object.Arrow {
-	arrows := make([]object.Arrow, 0, len(places))
-	for key, place := range places {
-		arrows = append(arrows, object.Arrow{Key: key, Place: place})
-	}
-	slices.SortFunc(arrows, func(a, b object.Arrow) int { return cmp.Compare(a.Key, b.Key) })
-	return arrows
 }
 
 // Hint is what a shelf knows of an object that it does not hold: the newest place

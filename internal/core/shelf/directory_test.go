@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -20,7 +21,7 @@ func TestADirectoryIsAnOrderedMap(t *testing.T) {
 	var d Directory
 	want := map[object.Key]object.Place{}
 	for step := range 6000 {
-		earlier, had := d.clone(), Arrows(want)
+		earlier, had := d.clone(), arrowsOf(want)
 		if shrinking := step/1500%2 == 1; shrinking || step%4 == 0 {
 			key := anyKey()
 			d.delete(key)
@@ -30,7 +31,7 @@ func TestADirectoryIsAnOrderedMap(t *testing.T) {
 			d.set(key, place)
 			want[key] = place
 		}
-		if !slices.Equal(d.Arrows(), Arrows(want)) || !slices.Equal(earlier.Arrows(), had) {
+		if !slices.Equal(d.Arrows(), arrowsOf(want)) || !slices.Equal(earlier.Arrows(), had) {
 			t.Fatalf("step %d: the directory or its copy has the wrong entries", step)
 		}
 		key, keys := anyKey(), slices.Sorted(maps.Keys(want))
@@ -45,4 +46,14 @@ func TestADirectoryIsAnOrderedMap(t *testing.T) {
 			d = directoryOf(d.Arrows())
 		}
 	}
+}
+
+// arrowsOf lists some places in ascending order of key.
+func arrowsOf(places map[object.Key]object.Place) []object.Arrow {
+	arrows := make([]object.Arrow, 0, len(places))
+	for key, place := range places {
+		arrows = append(arrows, object.Arrow{Key: key, Place: place})
+	}
+	slices.SortFunc(arrows, func(a, b object.Arrow) int { return cmp.Compare(a.Key, b.Key) })
+	return arrows
 }

@@ -122,21 +122,6 @@ func (t *Objects) Visitors() (keys []object.Key) {
 	return keys
 }
 
-// Select lists, in no order, the keys that match. It unpacks nothing, and match must not keep a key.
-func (t *Objects) Select(match func(object.Key) bool) (keys []object.Key) {
-	for _, u := range t.ring {
-		if match(u.Key) {
-			keys = append(keys, u.Key)
-		}
-	}
-	for p := range t.packed.all {
-		if match(p.key()) {
-			keys = append(keys, clone(p.key()))
-		}
-	}
-	return keys
-}
-
 // Between lists the keys from one to another, both included, in ascending order. It unpacks nothing.
 func (t *Objects) Between(first, last object.Key) (keys []object.Key) {
 	for _, u := range t.ring {
