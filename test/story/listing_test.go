@@ -295,3 +295,19 @@ func TestALargePageReadsWhatNoShelfHasToldOf(t *testing.T) {
 		}
 	}, story.Pull)
 }
+
+func TestAPageEndsBeforeAKeyWhoseReadFails(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		keys := []object.Key{"k/1@osaka", "k/2@osaka", "k/3@osaka"}
+		for _, key := range keys {
+			s.MustPut("osaka-1", key, "1")
+		}
+		story.Intercept(s, func(l story.Sent[*wire.Read]) bool { return l.Message.Route.Key == keys[1] })
+		var got *node.Page
+		s.Machine("seoul-1").List(node.Query{Prefix: "k/", Limit: 10, Values: true}, 3*time.Second, func(p node.Page) { got = &p })
+		s.Await("the page", func() bool { return got != nil })
+		if got.Status != object.Succeeded || !slices.Equal(got.Keys, keys[:1]) || got.Next != keys[0] {
+			s.T.Errorf("the page is %+v", got)
+		}
+	})
+}

@@ -30,6 +30,22 @@ func TestAJobWithAFastClockShutsOutNoOtherAdmin(t *testing.T) {
 	if problem := f.orderAt(noon-10_000, noon); problem != "" {
 		t.Error(problem)
 	}
+	for now := noon; now < noon+60_000; now += 500 { // and not when the job's dates come either
+		if problem := f.orderAt(now, now); problem != "" {
+			t.Fatalf("%d ms later: %s", now-noon, problem)
+		}
+	}
+}
+
+func TestABurstOfCommandsShutsOutNoAdminWhoseClockIsALittleSlow(t *testing.T) {
+	f := newFixture()
+	f.machine.Atlas.Past = noon
+	for i := range object.Millis(2 * usualApplied) {
+		f.orderAt(noon+i, noon+i)
+	}
+	if problem := f.orderAt(noon-30_000, noon+1000); problem != "" {
+		t.Error(problem)
+	}
 }
 
 func TestCommandsUnderClocksThatWereAheadShutOutNobodyAfterTheRepair(t *testing.T) {

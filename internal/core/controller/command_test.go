@@ -59,6 +59,9 @@ func TestForgettingACommandShutsOutNobodyWithTheRightTime(t *testing.T) {
 				t.Fatalf("%s: command %d is not carried out: %s", name, i, cmd.problem)
 			}
 		}
+		if problem := f.orderAt(noon+test.ahead, noon+test.ahead); problem != "" {
+			t.Errorf("%s: once that date has come, %s", name, problem)
+		}
 	}
 }
 
@@ -71,8 +74,14 @@ func TestNoCommandIsCarriedOutWhileNothingBoundsTheTime(t *testing.T) {
 
 func TestIDsFromTheFutureGetHalfTheMemoryThoughTheTimeMayBeTheirs(t *testing.T) {
 	f := newFixture()
+	carriedOut := 0
 	for i := range object.Millis(2 * maxApplied) {
-		f.order(noon+year+i, noon+year)
+		if f.order(noon+year+i, noon+year).problem == "" {
+			carriedOut++
+		}
+	}
+	if carriedOut != maxApplied/2 {
+		t.Errorf("%d of them are carried out", carriedOut)
 	}
 	if cmd := f.order(noon, noon); cmd.problem != "" {
 		t.Error(cmd.problem)
