@@ -98,12 +98,13 @@ func (w *workshop) environment(cache string, goFlags ...string) []string {
 	environment := append(os.Environ(), "TMPDIR="+w.dir, "FLETCH_BINARY=", "FLETCH_LAB_BINARY=")
 	if cache != "" {
 		environment = append(environment, "GOCACHE="+cache)
+		goFlags = append(goFlags, "-gcflags=all=-dwarf=false") // nearly all the time goes to compiling
 	}
 	return append(environment, "GOFLAGS="+strings.Join(append(goFlags, os.Getenv("GOFLAGS")), " "))
 }
 
 func (w *workshop) build(b breakage, program string, environment []string) error {
-	if output, err := w.run(b.pkg, environment, "go", "test", "-c", "-vet=off", "-tags=slow", "-ldflags=-s", "-o", program); err != nil {
+	if output, err := w.run(b.pkg, append(environment, "GOGC=400"), "go", "test", "-c", "-vet=off", "-tags=slow", "-ldflags=-s", "-o", program); err != nil {
 		return fmt.Errorf("%s does not build: %w\n%.2000s", b.pkg, err, output)
 	}
 	return nil
