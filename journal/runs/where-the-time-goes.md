@@ -109,3 +109,10 @@ One of the three newer runs still took 30 s to drain, which was not traced eithe
 Either way an overload outlasted its cause. The simulator should be asked first: a holder at 70% of the sale's demand, whose links fill, and a kill. Placement should not move a rush's objects apart because their holder is slow.
 
 **The doubled sale was not played.** This fleet cost 407 core-hours. We wasted 111 of them: two machines of the load had not got their files, and we let the first try wait five minutes for them.
+
+## Why did it collapse? The question for a smaller fleet
+One machine shows no collapse, but it has neither 40 regions of origins at full rate nor links that cost processor time.
+**With the same hosts and in turn, does 96c9bee0 carry a sale that cc0da9d5 does not, and what do guest calls change?**
+
+[The sale alone](../../lab/plans/the-sale-alone.json) keeps the record sale's 18,000 writes a second on one event and its kill, and drops nearly all other traffic.
+That needs 120 proxies, and a fifth of the cores. [Doubled](../../lab/plans/the-sale-alone-doubled.json), it is beyond any of these builds, which shows how each one fails.
