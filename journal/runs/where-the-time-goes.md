@@ -116,3 +116,26 @@ One machine shows no collapse, but it has neither 40 regions of origins at full 
 
 [The sale alone](../../lab/plans/the-sale-alone.json) keeps the record sale's 18,000 writes a second on one event and its kill, and drops nearly all other traffic.
 That needs 120 proxies, and a fifth of the cores. [Doubled](../../lab/plans/the-sale-alone-doubled.json), it is beyond any of these builds, which shows how each one fails.
+
+### What it showed
+120 proxies ran on 60 machines of three or six cores, with 24 more for the load. It cost 90 core-hours. The hosts were the worst yet: over their lives they withheld 4 to 66% of the time asked for, and a third at the median.
+Each line is one run, in this order, and all but the last had one seed. The figures are of the three phases of the sale.
+
+| | Writes a second on the event, in phase 2 | Never answered | Checkouts: median; p99, ms | The busiest thread | History |
+|---|---|---|---|---|---|
+| [cc0da9d5 with guests](reports/time/the-sale-alone-120-cc0da9d5-guests.json.gz) | 17,200 | 26,820 of 3.4 million | 219 to 238; 1,417 to 1,848 | not the holder's, which was under 64% | right |
+| [96c9bee0](reports/time/the-sale-alone-120-96c9bee0.json.gz) | as many | 12,497 | 288 to 316; 1,360 to 12,118 | the holder's, 80 to 95% | right, but see the watchers |
+| cc0da9d5 without guests | as many, until the kill | **1.09 million** | collapsed | | stopped unchecked |
+| [cc0da9d5 with guests, doubled](reports/time/the-sale-alone-doubled-120-cc0da9d5-guests.json.gz) | **33,100** | 66,953 of 6.4 million | 247 to 284; 15,091 and more | the holder's, 66 to 86% | right, but see the watchers |
+
+**The collapse came again.** At the kill, both other proxies in Osaka had called themselves unfit, since their host starved them. The shelf went to Seoul, onto the worst host of all, and after 12 s to three more holders within 6 s.
+From then on nothing of the sale was answered, and 20 s after its end the backlog fell by 800 a second. 96c9bee0 was luckier in its successor. In the timed simulator it collapses too, and sooner, so this is no regression.
+An earlier run of the same build and seed, with too few generators, did not collapse. The series killed its check, since we had set `--play-limit` too low for a line with `--lab`.
+
+**With guests the holder is no longer the limit.** It took nearly twice the record sale, on a machine whose host then took about 1%.
+
+**The tail was at the origins.** Four proxies on two starved machines refused up to half of their requests at the door, and the slowest 1% of checkouts stayed longest there. They said 429, after which a shopper stays, although their neighbours had room.
+In the doubled sale a sick generator was also up to 26 s late, so its p99 says little about Fletch.
+
+**The watchers' figures are void.** In all three reports most watchers lost their streams, while nearly all proxies of the first had called none stale. The two machines that played 10,000 each were full.
+Two reports count 6 and 28 watchers as violations, since the lab blames a silent stream on its proxy. Each of those clients had said stale. Give a rented machine of three cores 5,000 watchers.
