@@ -49,8 +49,8 @@ func (g *Group) canSpare(id object.ProxyID) bool {
 }
 
 // replicating reports whether Raft sends a follower each entry as it comes.
-func (g *Group) replicating(id object.ProxyID) bool {
-	return g.progress(id).State == tracker.StateReplicate
+func (r *raftState) replicating(id object.ProxyID) bool {
+	return r.progress(id).State == tracker.StateReplicate
 }
 
 // sendBacklog sends as much of a follower's backlog as there is room for.

@@ -38,8 +38,8 @@ func (c *Config) bars(id object.ProxyID) bool { return slices.Contains(c.Barred,
 func (c *Config) excuses(id object.ProxyID) bool { return slices.Contains(c.Excused, id) }
 
 // countsInFull reports whether a voter's answer may be part of a mere majority.
-func (g *Group) countsInFull(id object.ProxyID, unsure Incarnation) bool {
-	return unsure == 0 && !g.config.bars(id)
+func (r *raftState) countsInFull(id object.ProxyID, unsure Incarnation) bool {
+	return unsure == 0 && !r.config.bars(id)
 }
 
 // inheritStandings keeps those of an earlier configuration's voters that still vote.

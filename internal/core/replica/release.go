@@ -48,7 +48,7 @@ type release struct {
 // replica, if that is due. It reports whether it did.
 func (g *Group) AskRelease(leader object.ProxyID) bool {
 	now := g.host.Now
-	if g.lead != nil || now-max(g.candidacy.since, g.release.askedAt) < releaseAfter {
+	if g.lead != nil || now-max(g.election.since, g.release.askedAt) < releaseAfter {
 		return false
 	}
 	g.release.askedAt = now

@@ -18,15 +18,15 @@ type rollCall struct {
 }
 
 // callRoll tells the other voters that this one is there, once its leader's lease has run out.
-func (g *Group) callRoll() {
-	now := g.host.Now
-	if g.promiseRuns() || g.promise.to == 0 || now-g.rollCall.sentAt < heartbeatEvery || !g.config.votes(g.host.Self) {
+func (e *election) callRoll() {
+	now := e.host.Now
+	if e.following.promiseRuns() || e.following.promise.to == 0 || now-e.rollCall.sentAt < heartbeatEvery || !e.config.votes(e.host.Self) {
 		return
 	}
-	g.rollCall.sentAt = now
-	for _, id := range g.config.Members() {
-		if id != g.host.Self {
-			g.host.Send(id, &Message{Group: g.id, Type: uint8(msgLeaderless), Term: g.vote.Term})
+	e.rollCall.sentAt = now
+	for _, id := range e.config.Members() {
+		if id != e.host.Self {
+			e.host.Send(id, &Message{Group: e.id, Type: uint8(msgLeaderless), Term: e.vote.Term})
 		}
 	}
 }
@@ -39,11 +39,11 @@ func (c *rollCall) hear(from object.ProxyID, now time.Duration) {
 }
 
 // Electing reports whether a majority of the voters are in touch and without a leader, so that they should soon have one.
-func (g *Group) Electing() bool {
+func (e *election) Electing() bool {
 	present := func(id object.ProxyID) bool {
-		at, heard := g.rollCall.heard[id]
-		return id == g.host.Self || heard && g.host.Now-at < rollCallLife
+		at, heard := e.rollCall.heard[id]
+		return id == e.host.Self || heard && e.host.Now-at < rollCallLife
 	}
-	return g.lead == nil && len(g.rollCall.heard) > 0 &&
-		!slices.ContainsFunc(g.config.halves(), func(voters []object.ProxyID) bool { return count(voters, present) <= len(voters)/2 })
+	return e.group.leading() == nil && len(e.rollCall.heard) > 0 &&
+		!slices.ContainsFunc(e.config.halves(), func(voters []object.ProxyID) bool { return count(voters, present) <= len(voters)/2 })
 }
