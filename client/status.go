@@ -213,7 +213,7 @@ type Change struct {
 // TokenSpec is the body of POST /v1/tokens.
 type TokenSpec struct {
 	Name     string   `json:"name"`
-	Scopes   []string `json:"scopes"`            // read, write, call, monitor, admin
+	Scopes   []string `json:"scopes"`            // read, write, call, monitor, deploy, admin
 	Prefixes []string `json:"prefixes,omitzero"` // the keys that it may touch; nil means all, and an empty list is refused
 	TTL      string   `json:"ttl,omitempty"`     // such as "720h"; none means for ever
 	// Procedures are those that it may call, like "shop.hold" or "shop.*". Nil means all, and an empty list is refused.

@@ -198,6 +198,7 @@ These were written after the fact.
 | [rotated-files](rotated-files.md) | how a follower outlasts logrotate, and when it stops instead |
 | [refused-settings](refused-settings.md) | which settings defeated a promise, and what is refused now |
 | [live-import](live-import.md) | reading CSV without guesses, and writing it beside a sale |
+| [confined-modules](confined-modules.md) | a team deploys its own module, whose bounds are part of its source |
 | [jobs](jobs.md) | a call for every key, an archive in PostgreSQL, and listings of 10,000 keys a page |
 
 ## What an operation costs

@@ -32,21 +32,26 @@ func newTokenCreate() *cobra.Command {
 		Short: "Make a token, and print its secret this once",
 		Example: `  fletch token create storefront --scope read,call --prefix cart/ --prefix event/ \
       --procedure shop.hold,shop.release,shop.checkout,shop.edit_cart
+  fletch token create merch-ci --scope deploy --module merch --prefix merch/
   fletch token create prometheus --scope monitor
   fletch token create on-call --scope admin --ttl 12h`,
 		Args: exactly(1),
 	}
 	var spec client.TokenSpec
-	cmd.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "what it may do: `scopes` among read, write, call, monitor and admin")
+	cmd.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "what it may do: `scopes` among read, write, call, monitor, deploy and admin")
 	cmd.Flags().StringSliceVar(&spec.Prefixes, "prefix", nil, "`prefixes` of the keys that it may touch (default: all)")
 	cmd.Flags().StringSliceVar(&spec.Procedures, "procedure", nil, "the `procedures` that it may call, like shop.hold or shop.* (default: all)")
+	modules := cmd.Flags().StringSlice("module", nil, "the `modules` that it may deploy or call: short for --procedure MODULE.*")
 	cmd.Flags().IntVar(&spec.Rate, "rate", 0, "the `requests` a second that it may send to one proxy (default: any number)")
 	cmd.Flags().IntVar(&spec.Connections, "connections", 0, "the `number` that it may have open at one proxy (default: up to half of all)")
 	cmd.Flags().StringVar(&spec.TTL, "ttl", "", "how long it lasts, a `duration` like 720h (default: for ever)")
-	scopes := cobra.FixedCompletions([]string{"read", "write", "call", "monitor", "admin"}, cobra.ShellCompDirectiveNoFileComp)
+	scopes := cobra.FixedCompletions([]string{"read", "write", "call", "monitor", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scope", scopes))
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		spec.Name = args[0]
+		for _, module := range *modules {
+			spec.Procedures = append(spec.Procedures, module+".*")
+		}
 		token, err := c.CreateToken(ctx, spec)
 		if client.OutcomeOf(err) == client.Unknown {
 			return hinted(err, "run `fletch token revoke "+spec.Name+"`, and then create it again")

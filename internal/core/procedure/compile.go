@@ -7,6 +7,8 @@ import (
 	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
+
+	"github.com/halden-market/fletch/internal/core/format"
 )
 
 // program is one compiled file.
@@ -21,7 +23,11 @@ type compiler struct {
 	functions   int                        // in all files so far
 	exports     map[string]map[string]bool // by file
 	programs    []program
+	since       format.Version // of the newest builtin that they name
 }
+
+// builtinsSince has those that some supported release lacks.
+var builtinsSince = map[string]format.Version{"confine": 4}
 
 func compile(name, source string) (*compiler, error) {
 	if len(source) > MaxSourceBytes {
@@ -83,8 +89,11 @@ func (c *compiler) checkDefined(tree *syntax.File) (err error) {
 		if !isName || err != nil {
 			return err == nil
 		}
-		if binding, _ := id.Binding.(*resolve.Binding); binding != nil && binding.Scope == resolve.Predeclared && !c.predeclared.Has(id.Name) {
-			err = syntax.Error{Pos: id.NamePos, Msg: "undefined: " + id.Name}
+		if binding, _ := id.Binding.(*resolve.Binding); binding != nil && binding.Scope == resolve.Predeclared {
+			c.since = max(c.since, builtinsSince[id.Name])
+			if !c.predeclared.Has(id.Name) {
+				err = syntax.Error{Pos: id.NamePos, Msg: "undefined: " + id.Name}
+			}
 		}
 		return err == nil
 	})

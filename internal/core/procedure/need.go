@@ -99,6 +99,9 @@ func (c *context) take(key object.Key, write bool) (*handle, error) {
 			return h, nil
 		}
 	}
+	if err := c.machine.rules.bounds.admit(key); err != nil {
+		return nil, fmt.Errorf("need: %w", err)
+	}
 	mustExist, err := c.mayTake(key, write)
 	if err != nil {
 		return nil, err

@@ -30,12 +30,13 @@ type rulebook struct {
 	allow.Rules
 	priorities map[string]object.Priority // by procedure
 	signatures map[string]*Signature
+	bounds     bounds
 	closed     bool
 }
 
 // declare adds the built-in functions that declare rules to a module's environment.
 func (b *rulebook) declare(names starlark.StringDict) starlark.StringDict {
-	for name, add := range map[string]func(starlark.Tuple, []starlark.Tuple) error{"allow_call": b.allowCall, "allow_read": b.allowRead, "priority": b.priority, "signature": b.signature} {
+	for name, add := range map[string]func(starlark.Tuple, []starlark.Tuple) error{"allow_call": b.allowCall, "allow_read": b.allowRead, "confine": b.confine, "priority": b.priority, "signature": b.signature} {
 		names[name] = starlark.NewBuiltin(name, func(_ *starlark.Thread, _ *starlark.Builtin, args starlark.Tuple, kwargs []starlark.Tuple) (starlark.Value, error) {
 			if b.closed {
 				return nil, fmt.Errorf("%s belongs at a module's top level, in its own file", name)
@@ -202,6 +203,11 @@ func (b *rulebook) close(procedures map[string]*starlark.Function) error {
 	for _, function := range slices.Sorted(maps.Keys(b.signatures)) {
 		if procedures[function] == nil {
 			return fmt.Errorf("signature names %.80q, which is not a procedure of this module", function)
+		}
+	}
+	for _, read := range b.Reads {
+		if err := b.bounds.admit(object.Key(read.String())); err != nil {
+			return fmt.Errorf("allow_read: %w", err)
 		}
 	}
 	return nil

@@ -6,15 +6,14 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 )
 
-// logAct writes one line for each request of an admin that only she may make, unless it is a GET.
+// logAct writes one line for each request of an admin or a deployer that only they may make, unless it is a GET.
 // It goes by the route, so that no handler can forget it. It leaves out the path, where a secret
 // may have been put by mistake.
 func (s *Server) logAct(x *exchange, r *route, p *problem.Problem) {
-	if r.scopes != atlas.ScopeAdmin || r.method == "GET" || x.Token == nil || x.Token.Scopes&atlas.ScopeAdmin == 0 {
+	if !r.administers() || r.method == "GET" || x.Token == nil || x.Token.Scopes&r.scopes == 0 {
 		return
 	}
 	result := "done"

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
 func TestEveryActOfAnAdminIsLoggedOnceWithHerName(t *testing.T) {
@@ -20,7 +19,7 @@ func TestEveryActOfAnAdminIsLoggedOnceWithHerName(t *testing.T) {
 	}
 	oneLine := regexp.MustCompile(`^.* msg=command .* by=ann from=127.0.0.1:\d+ result=\w+\n$`)
 	for _, r := range h.server.routes {
-		if r.scopes != atlas.ScopeAdmin || r.method == "GET" {
+		if !r.administers() || r.method == "GET" {
 			continue
 		}
 		line := r.method + " " + regexp.MustCompile(`{.*}`).ReplaceAllString(r.pattern, "7")

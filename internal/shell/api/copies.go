@@ -14,7 +14,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/shell/api/attempts"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
@@ -87,7 +86,7 @@ func (x *exchange) meetsEveryCopy(r *route, p *problem.Problem) bool {
 	case problem.IdReused.Code:
 		return true
 	case problem.Invalid.Code, problem.TooLarge.Code: // the core also says that for what the cluster has, and so do an admin's handlers
-		return !p.Circumstantial && (r.scopes != atlas.ScopeAdmin || !x.handled)
+		return !p.Circumstantial && (!r.administers() || !x.handled)
 	case problem.Unauthorized.Code:
 		return len(x.header("Authorization")) == 0 || p.Detail == users.ErrExpired.Error() && x.expiredBeforeID()
 	case problem.Forbidden.Code: // a token's rights never change, but the rules for users do

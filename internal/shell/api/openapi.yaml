@@ -353,7 +353,7 @@ paths:
   /v1/procedures:
     get:
       operationId: listModules
-      summary: List the modules of procedures (scope admin)
+      summary: List the modules of procedures (scope admin or deploy)
       parameters:
         - {name: removed, in: query, description: Includes those that have been removed., schema: {type: boolean}}
       responses:
@@ -370,7 +370,7 @@ paths:
   /v1/procedures/{module}:
     get:
       operationId: showModule
-      summary: Show a module with its source (scope admin)
+      summary: Show a module with its source (scope admin or deploy)
       parameters:
         - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: version, in: query, description: "An earlier version, which may be of a module that has been removed.", schema: {type: integer}}
@@ -383,7 +383,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: removeModule
-      summary: Remove a module's procedures and its rules for users (scope admin)
+      summary: Remove a module's procedures and its rules for users (scope admin or deploy)
       description: |
         A service token's retry of a call that has run still gets its outcome. The module's follow-ups fail when they are due,
         and wait to be retried or dropped. Its earlier versions are kept, for a rollback.
@@ -398,7 +398,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: deploy
-      summary: Deploy a module of procedures (scope admin)
+      summary: Deploy a module of procedures (scope admin or deploy)
       description: |
         Calls that start after the answer run the new code or wait for it, on every proxy that was reachable.
         A source with no procedures and no rules, such as an empty one, is refused. So is one that gives `ctx.later`
@@ -420,7 +420,7 @@ paths:
   /v1/procedures/{module}/rollback:
     post:
       operationId: rollBack
-      summary: Deploy the source of an earlier version again (scope admin)
+      summary: Deploy the source of an earlier version again (scope admin or deploy)
       parameters:
         - {name: module, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: to, in: query, required: true, schema: {type: integer}}
@@ -570,9 +570,9 @@ paths:
               required: [name, scopes]
               properties:
                 name: {$ref: "#/components/schemas/Name"}
-                scopes: {type: array, minItems: 1, items: {type: string, enum: [read, write, call, monitor, admin]}}
+                scopes: {type: array, minItems: 1, items: {type: string, enum: [read, write, call, monitor, deploy, admin]}}
                 prefixes: {type: array, minItems: 1, items: {type: string}, description: The beginnings of the only keys that it may touch.}
-                procedures: {type: array, minItems: 1, items: {type: string}, example: [shop.hold, tally.*], description: The only ones that it may call.}
+                procedures: {type: array, minItems: 1, items: {type: string}, example: [shop.hold, tally.*], description: "The only ones that it may call. With the scope deploy, `merch.*` is a module that it may deploy, if the source is confined to its prefixes."}
                 rate: {$ref: "#/components/schemas/Rate"}
                 connections: {$ref: "#/components/schemas/Connections"}
                 ttl: {type: string, example: 720h}
@@ -1571,7 +1571,7 @@ components:
       required: [name, scopes]
       properties:
         name: {type: string}
-        scopes: {type: array, items: {type: string, enum: [read, write, call, monitor, admin, join]}}
+        scopes: {type: array, items: {type: string, enum: [read, write, call, monitor, deploy, admin, join]}}
         prefixes: {$ref: "#/components/schemas/Names"}
         procedures: {$ref: "#/components/schemas/Names"}
         rate: {$ref: "#/components/schemas/Rate"}

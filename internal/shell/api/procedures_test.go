@@ -159,3 +159,11 @@ func TestAModuleIsDeployedHoweverItWasSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestNothingIsConfinedBeforeAllProxiesKnowHow(t *testing.T) {
+	h := start(t, Config{})
+	h.edit(func(a *atlas.Atlas) { a.Format.InUse = 3 })
+	h.expect(h.send("PUT /v1/procedures/m", "def f(objects, args): confine('a/')", "Content-Type: text/plain"), 400, "cluster version 4")
+	h.expect(h.send("POST /v1/tokens", `{"name":"ci","scopes":["deploy"],"prefixes":["a/"],"procedures":["m.*"]}`), 400, "cluster version 4")
+	h.expect(h.send("PUT /v1/procedures/m", "def confine(objects, args): pass", "Content-Type: text/plain"), 200, "")
+}

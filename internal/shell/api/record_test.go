@@ -7,8 +7,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"github.com/halden-market/fletch/internal/core/atlas"
 )
 
 // record saves a value as JSON, if FLETCH_RECORD_API names a folder. test/openapi runs
@@ -54,7 +52,7 @@ func (s *Server) access() map[string]string {
 		case r.pattern == "/" || strings.HasPrefix(r.pattern, "/console"):
 		case r.scopes == public:
 			access[line] = "public"
-		case r.scopes == atlas.ScopeAdmin:
+		case r.administers():
 			access[line] = "admin"
 		default:
 			access[line] = "token"

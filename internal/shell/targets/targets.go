@@ -31,11 +31,12 @@ type Module struct {
 	Name       string
 	Procedures []string
 	Targets    []Target // file by file
+	confined   bool
 }
 
 // Of takes a module and its source.
 func Of(name, source string, compiled *procedure.Module) Module {
-	return Module{name, compiled.Procedures(), findTargets(name+".star", source)}
+	return Module{name, compiled.Procedures(), findTargets(name+".star", source), len(compiled.Bounds()) > 0}
 }
 
 func (m Module) has(function string) bool { return slices.Contains(m.Procedures, function) }
@@ -52,6 +53,8 @@ func (m Module) CheckTargets(deployed func(module string) (procedures []string, 
 			if !m.has(function) {
 				return fmt.Errorf("%s: later: module %s has no procedure %s", target.Pos, module, function)
 			}
+		} else if m.confined { // the call would fail, and meanwhile the other module could not drop its procedure
+			return fmt.Errorf("%s: later: %s is confined, so it schedules only its own procedures", target.Pos, m.Name)
 		} else if procedures, found := deployed(module); found && !slices.Contains(procedures, function) {
 			return fmt.Errorf("%s: later: module %s has no procedure %s; if it is to get one, deploy that first", target.Pos, module, function)
 		}

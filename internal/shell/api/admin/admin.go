@@ -61,6 +61,14 @@ func (s *Handlers) hasSecret(text string) bool {
 	return pki.HasSecret(text) || s.auth.FindToken(sha256.Sum256([]byte(text))) != nil
 }
 
+// checkVersion refuses what some proxy of the cluster may not know yet.
+func (s *Handlers) checkVersion(what string, since format.Version) *problem.Problem {
+	if s.backend.Atlas().Format.InUse < since {
+		return problem.Invalid.Because("%s needs cluster version %d: see fletch raise-version", what, since)
+	}
+	return nil
+}
+
 // command changes the atlas. verb and subject are for the log.
 func (s *Handlers) command(x *Request, c atlas.Command, verb, subject string) (node.CommandResult, *problem.Problem) {
 	if s.hasSecret(subject) { // it would reach the log

@@ -22,6 +22,9 @@ import (
 
 func (s *Handlers) Deploy(x *Request) *problem.Problem {
 	name := x.Name()
+	if p := x.checkManages(); p != nil {
+		return p
+	}
 	body, p := x.Envelope.Body(procedure.MaxSourceBytes)
 	if p != nil {
 		return p
@@ -29,21 +32,42 @@ func (s *Handlers) Deploy(x *Request) *problem.Problem {
 	x.spec = body
 	source := plaintext.Decode(string(body))
 	compiled, err := CheckModule(name, source)
-	// The other modules may have changed since a first attempt took effect.
-	if set := s.rules.Current(); err == nil && !x.repeatsSuccess(set.Atlas) {
-		err = cmp.Or(compiled.CheckRules(), set.CheckTargets(targets.Of(name, source, compiled)))
-	}
 	if err != nil {
 		return problem.Invalid.Because("%v", err)
 	}
+	if p := cmp.Or(x.checkConfined(compiled), s.checkVersion("a builtin that the module names", compiled.Since())); p != nil {
+		return p
+	}
+	// The other modules may have changed since a first attempt took effect.
+	if set := s.rules.Current(); !x.repeatsSuccess(set.Atlas) {
+		if err := cmp.Or(compiled.CheckRules(), set.CheckTargets(targets.Of(name, source, compiled))); err != nil {
+			return problem.Invalid.Because("%v", err)
+		}
+	}
 	return s.setSource(x, &atlas.Module{Name: name, Source: source}, "deploy")
+}
+
+func (x *Request) checkManages() *problem.Problem {
+	if !x.Manages(x.Name()) {
+		return problem.Forbidden.Because("the token may deploy only the modules of %q", x.Token.Procedures)
+	}
+	return nil
+}
+
+// checkConfined lets a token that has prefixes install only code that can reach no other keys.
+func (x *Request) checkConfined(module *procedure.Module) *problem.Problem {
+	beyond := func(prefix string) bool { return !x.Covers(prefix) }
+	if bounds := module.Bounds(); len(x.Token.Prefixes) > 0 && (len(bounds) == 0 || slices.ContainsFunc(bounds, beyond)) {
+		return problem.Forbidden.Because("the token may install only a source that says confine(...), with prefixes within %q", x.Token.Prefixes)
+	}
+	return nil
 }
 
 // RollBack needs the version to be named. If it meant "the one before", a retry would undo it.
 // Only the atlas's leader can judge "from", since this proxy may lack a deploy.
 func (s *Handlers) RollBack(x *Request) *problem.Problem {
 	a := s.backend.Atlas()
-	module, p := findModule(a, x.Name())
+	module, p := x.findModule(a)
 	if p != nil {
 		return p
 	}
@@ -60,8 +84,12 @@ func (s *Handlers) RollBack(x *Request) *problem.Problem {
 		return problem.Invalid.Because("from is the version that is to be replaced, and not %.40q", x.Query("from"))
 	}
 	// Its targets are not checked, so that nothing which has run before can stand in the way of a rollback.
-	if _, err := CheckModule(module.Name, old.Source); err != nil {
+	compiled, err := CheckModule(module.Name, old.Source)
+	if err != nil {
 		return problem.Invalid.Because("%v", err)
+	}
+	if p := x.checkConfined(compiled); p != nil {
+		return p
 	}
 	return s.setSource(x, &atlas.Module{Name: module.Name, Version: from, Source: old.Source}, "roll back to version "+strconv.FormatUint(old.Version, 10))
 }
@@ -80,7 +108,7 @@ func CheckModule(name, source string) (*procedure.Module, error) {
 }
 
 func (s *Handlers) RemoveModule(x *Request) *problem.Problem {
-	module, p := findModule(s.backend.Atlas(), x.Name())
+	module, p := x.findModule(s.backend.Atlas())
 	if p != nil {
 		return p
 	}
@@ -101,7 +129,7 @@ func (s *Handlers) ListModules(x *Request) *problem.Problem {
 	set, withRemoved := s.rules.Current(), x.Query("removed") == "true"
 	modules := []client.ModuleInfo{}
 	for i := range set.Atlas.Modules {
-		if m := &set.Atlas.Modules[i]; withRemoved || !m.Removed() {
+		if m := &set.Atlas.Modules[i]; x.Manages(m.Name) && (withRemoved || !m.Removed()) {
 			modules = append(modules, describeModule(m, set.Modules[i]))
 		}
 	}
@@ -111,7 +139,7 @@ func (s *Handlers) ListModules(x *Request) *problem.Problem {
 
 func (s *Handlers) ShowModule(x *Request) *problem.Problem {
 	set := s.rules.Current()
-	module, p := findModule(set.Atlas, x.Name())
+	module, p := x.findModule(set.Atlas)
 	if p != nil {
 		return p
 	}
@@ -128,11 +156,15 @@ func (s *Handlers) ShowModule(x *Request) *problem.Problem {
 	return x.AnswerWith(described)
 }
 
-func findModule(a *atlas.Atlas, name string) (*atlas.Module, *problem.Problem) {
-	if module := a.Module(name); module != nil {
+// findModule finds the one that a request names, if its token manages that.
+func (x *Request) findModule(a *atlas.Atlas) (*atlas.Module, *problem.Problem) {
+	if p := x.checkManages(); p != nil {
+		return nil, p
+	}
+	if module := a.Module(x.Name()); module != nil {
 		return module, nil
 	}
-	return nil, problem.NotFound.Because("there is no module named %.80q", name)
+	return nil, problem.NotFound.Because("there is no module named %.80q", x.Name())
 }
 
 // findVersion finds a version that has a source.

@@ -58,6 +58,9 @@ func (s *Handlers) CreateToken(x *Request) *problem.Problem {
 	if p != nil {
 		return p
 	}
+	if p := s.checkVersion("the scope deploy", scopes.Since()); p != nil {
+		return p
+	}
 	ttl, p := parseTTL(spec.TTL)
 	if p != nil {
 		return p
@@ -79,7 +82,7 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem.Problem) {
 	for _, name := range spec.Scopes {
 		bit := slices.Index(operations.ScopeNames, name)
 		if bit < 0 || operations.ClientScopes&(1<<bit) == 0 {
-			return 0, problem.Invalid.Because("the scopes are read, write, call, monitor and admin, not %.40q", name)
+			return 0, problem.Invalid.Because("the scopes are read, write, call, monitor, deploy and admin, not %.40q", name)
 		}
 		scopes |= 1 << bit
 	}
@@ -87,10 +90,12 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem.Problem) {
 	case !operations.IsName(spec.Name):
 		return 0, problem.Invalid.Because("a token's name has up to 64 of A-Z a-z 0-9 _ -")
 	case scopes == 0:
-		return 0, problem.Invalid.Because("a token needs a scope: read, write, call, monitor or admin")
+		return 0, problem.Invalid.Because("a token needs a scope: read, write, call, monitor, deploy or admin")
 	case scopes&atlas.ScopeAdmin != 0 && len(spec.Prefixes)+len(spec.Procedures) > 0:
 		return 0, problem.Invalid.Because("procedures and prefixes cannot bind an admin, who can make other tokens")
-	case len(spec.Procedures) > 0 && scopes&atlas.ScopeCall == 0:
+	case scopes&atlas.ScopeDeploy != 0 && (len(spec.Prefixes) == 0 || !slices.ContainsFunc(spec.Procedures, isWholeModule)):
+		return 0, problem.Invalid.Because("the scope deploy needs prefixes, and its module among the procedures, like merch.*")
+	case len(spec.Procedures) > 0 && scopes&(atlas.ScopeCall|atlas.ScopeDeploy) == 0:
 		return 0, problem.Invalid.Because("procedures limit the scope call, which this token lacks")
 	case spec.Procedures != nil && len(spec.Procedures) == 0, slices.ContainsFunc(spec.Procedures, isNoProcedure):
 		return 0, problem.Invalid.Because("procedures are named like shop.hold or shop.*, unlike %q", spec.Procedures)
@@ -101,6 +106,8 @@ func checkSpec(spec client.TokenSpec) (atlas.Scopes, *problem.Problem) {
 	}
 	return scopes, checkLimits(spec.Rate, spec.Connections)
 }
+
+func isWholeModule(name string) bool { return strings.HasSuffix(name, ".*") }
 
 func isNoProcedure(name string) bool {
 	module, function, _ := strings.Cut(name, ".")

@@ -19,10 +19,10 @@ import (
 )
 
 // ClientScopes are the scopes of clients. A token needs one of them to use this API.
-const ClientScopes = atlas.ScopeRead | atlas.ScopeWrite | atlas.ScopeCall | atlas.ScopeAdmin | atlas.ScopeMonitor
+const ClientScopes = atlas.ScopeRead | atlas.ScopeWrite | atlas.ScopeCall | atlas.ScopeAdmin | atlas.ScopeMonitor | atlas.ScopeDeploy
 
 // ScopeNames are in the order of the scopes' bits.
-var ScopeNames = []string{"read", "write", "call", "admin", "join", "monitor"}
+var ScopeNames = []string{"read", "write", "call", "admin", "join", "monitor", "user", "deploy"}
 
 func NamesOf(scopes atlas.Scopes) []string {
 	names := []string{}
@@ -187,6 +187,11 @@ func (x *Request) Needs(anyOf atlas.Scopes) *problem.Problem {
 		return problem.Forbidden.Because("this takes a service token with the scope %s", strings.Join(NamesOf(anyOf), " or "))
 	}
 	return nil
+}
+
+// Manages reports whether a token that may deploy may do so for a module.
+func (x *Request) Manages(module string) bool {
+	return x.Token.Scopes&atlas.ScopeAdmin != 0 || slices.Contains(x.Token.Procedures, module+".*")
 }
 
 // Covers reports whether the token may touch every key that starts with s.
