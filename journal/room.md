@@ -15,7 +15,7 @@ A leave [filled a survivor](bugs/bug-2500-a-leave-fills-a-survivor.md), and [so 
 
 **The limit** is the pressure that a step would cause, with 3 points of slack. A planned step may cause none, a repair may have large writes refused, and a rescue new objects. Nothing may fill the share.
 
-A shelf without a voter to spare first goes down to three voters, then has others do so, and only then takes the room of a rescue. Three of three bear one death, as four of five do, with one copy less.
+A shelf without a voter to spare first gives up the places of its dead, and only then takes the room of a rescue. Three of three bear one death, as four of five do, with one copy less.
 
 ## Options
 | Option | Verdict |
@@ -24,11 +24,13 @@ A shelf without a voter to spare first goes down to three voters, then has other
 | Fill up to 100% for any shelf without a voter to spare, and never shrink | At 90%, no proxy has room for a shelf of 18%. That is bug 1710 again. Reasoned |
 | Logs in the cost too | Built. With tiny shares, replicas moved to and fro for ever, since logs waver |
 | Memory costs from 50% | Built. A replica left a proxy at 52%, which buys nothing |
+| Healthy shelves go down to three voters, to make room | Built, and [taken out](bugs/bug-2802-healthy-shelves-lose-voters.md). It weakened shelves that had lost nothing, and freed no memory in time |
 | Split a shelf that does not fit | Not built. It needs a new step of custody |
 
 ## What we got wrong
 - **A retirement takes room on voters that are in both shelves.** They have what is under way twice, up to 8 MiB. In a story they went from 64% to 74%.
 - **A stopping leader of the atlas told only itself.** Its successor then copied everything. It now stays for a second longer.
+- **Seating a home counted as a repair,** though [its shelf lacked nothing](bugs/bug-2800-a-home-is-seated-as-a-repair.md).
 - **Shelves of a few kilobytes moved for ever** between proxies whose share was one byte. Those under 64 KiB now weigh nothing.
 
 ## What it costs

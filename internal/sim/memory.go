@@ -73,16 +73,22 @@ func (cs *clients) shrank(w written) bool {
 	return cs.cluster.checker.shrank[w] || known && knownBefore && size < before-numberDigits
 }
 
-// sizePut is the size of a version, if a transaction has put it and committed. The calls that follow change only its digits.
+// sizePut is the size of a version, but for a number's digits, if a client's write has made it and committed.
+// A job leaves a bare number, and a sum changes only the digits.
 func (cs *clients) sizePut(w written) (size int, known bool) {
 	for _, e := range cs.clientOps {
 		var outcome object.Outcome
 		if _, err := outcome.UnmarshalMsg(cs.cluster.checker.receipts[e.Op.ID]); err != nil || outcome.Status != object.Succeeded {
 			continue
 		}
-		if call := e.Op.Call; call != nil && call.Module == module && (written{e.Op.Keys[0], outcome.Versions[0]}) == w {
-			return cs.sizePut(written{w.key, w.version - 1})
-		} else if e.Op.Txn == nil {
+		if e.Op.Txn == nil {
+			switch {
+			case !wrote(e.Op, outcome, w):
+			case e.Op.Call.Module == jobsModule:
+				return 0, true
+			case e.Op.Call.Module == module:
+				return cs.sizePut(written{w.key, w.version - 1})
+			}
 			continue
 		}
 		for _, put := range e.Op.Txn.Put {
@@ -92,6 +98,12 @@ func (cs *clients) sizePut(w written) (size int, known bool) {
 		}
 	}
 	return 0, false
+}
+
+// wrote reports whether a call that has succeeded has made a version.
+func wrote(call object.Operation, outcome object.Outcome, w written) bool {
+	at := slices.Index(call.WithFound(outcome.Found).Keys, w.key)
+	return at >= 0 && (at < int(call.Writes) || at >= len(call.Keys)) && outcome.Versions[at] == w.version
 }
 
 // mustBeCounted checks that a replica's running count of its bytes is what counting afresh gives.

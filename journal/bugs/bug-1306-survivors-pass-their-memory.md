@@ -19,6 +19,6 @@ It is not taken: it does not mend this bug, and a shelf that it leaves with four
 **Two runs.** In A, a region of a full cluster is lost, and nothing else. In B, another voter dies a minute later. They are the same until then.
 A shelf with three voters left outlives B only if it has had a replica built by then, also in A, and at 90% no survivor has room for one. That binds any plan that copies whole shelves and keeps five places. It does not bind one that splits shelves, or goes down to three voters.
 
-**Fix.** No step takes a proxy beyond its share, and shelves go down to three voters to make room for one that has none to spare. See [room](../room.md).
+**Fix.** No step takes a proxy beyond its share. See [room](../room.md).
 
 **Tests.** `TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare`, `TestAThirdOfAFullClusterDiesInTurnAndNoCheckoutIsRefused`.

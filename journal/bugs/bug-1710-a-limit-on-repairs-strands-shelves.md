@@ -15,6 +15,6 @@ Found by: a test of a fix of [bug 1306](bug-1306-survivors-pass-their-memory.md)
 
 **Fix.** It is undone, before any release had it. A survivor beyond its share refuses writes until proxies are added, and loses nothing. The recovery of a stranded shelf may lose confirmed writes.
 
-**Test.** `TestAShelfOfAFullClusterOutlivesThreeVotersThatDieInTurn` fails with the limit.
+**Test.** `TestTheShelvesOfAFullClusterOutliveThreeProxiesThatDieInTurn`. [Bug 2802](bug-2802-healthy-shelves-lose-voters.md) says what became of the first one.
 
 **Cost.** Bug 1306 was open again, until [the rules of room were replaced](../room.md).

@@ -142,6 +142,23 @@ func TestAHomeThatReturnsWithLessMemoryWaitsForRoom(t *testing.T) {
 	})
 }
 
+// Bug 2800.
+func TestAHomeIsNotSeatedIfItsShelfWouldThenRefuseWrites(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		id, _ := cramp(s)
+		setMemory(s, 1<<30)
+		home := s.Machine("osaka-2")
+		home.Kill()
+		s.Await("its replacement", func() bool { return !slices.Contains(s.Atlas().Members(id), home.ID()) })
+		s.Advance(15 * time.Second)
+		home.SetMemory(5 * 200 << 10 * 100 / 74)
+		home.Restart()
+		if s.Until(20*time.Second, func() bool { return votesIn(s, home, id) }) {
+			t.Error("it was given a shelf that takes three quarters of its share")
+		}
+	})
+}
+
 func TestAHomeThatStaysTooSmallGetsAnotherShelf(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		const memory = 1 << 19

@@ -35,24 +35,64 @@ func TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare(t *testing.T) 
 		for _, m := range s.In("seoul") {
 			m.Kill()
 		}
-		s.Advance(2 * time.Minute)
-		for _, m := range s.Machines() {
-			if m.Running() && m.Core().Stats().Memory > shares[m.Name] {
-				t.Errorf("a survivor has %d%% of its share", 100*m.Core().Stats().Memory/shares[m.Name])
-			}
+		overfull := func(m *sim.Machine) bool { return m.Core().Stats().Memory > shares[m.Name] }
+		if s.Until(2*time.Minute, func() bool { return slices.ContainsFunc(running(s), overfull) }) {
+			t.Errorf("the survivors have so many percent of their shares: %v", percents(s))
 		}
 	})
 }
 
-// Bug 1710.
-func TestAShelfOfAFullClusterOutlivesThreeVotersThatDieInTurn(t *testing.T) {
+// Bug 1710, as real proxies showed it.
+func TestTheShelvesOfAFullClusterOutliveThreeProxiesThatDieInTurn(t *testing.T) {
+	s, _ := fillAlike(t, 90)
+	for _, name := range []string{"osaka-3", "tokyo-3", "seoul-3"} {
+		s.Machine(name).Kill()
+		s.Advance(30 * time.Second)
+	}
+	for _, shelf := range s.Status("osaka-1").Shelves {
+		if len(shelf.Healthy) < 4 {
+			t.Errorf("shelf %d has only the voters %v", shelf.ID, shelf.Healthy)
+		}
+	}
+}
+
+// Bugs 1710 and 2802. No proxy has room for one more replica, so the third death finds the shelf ready only if one has been added.
+func TestAShelfOfAFullClusterAsksForRoomAndTakesNoOthersVoter(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
-		key := s.UnusedKey("osaka-2")
+		key, id := s.UnusedKey("osaka-2"), s.Shelf("osaka-2")
 		s.MustPut("osaka-2", key, `"kept"`)
 		fillEveryProxy(s, 90)
-		for _, name := range s.Names(s.Atlas().Shelf(s.Shelf("osaka-2")).Voters)[2:] {
-			s.Machine(name).Kill()
+		before, voters := s.Atlas(), votersOf(s, id)
+		for _, m := range voters[2:4] {
+			m.Kill()
 			s.Advance(time.Minute)
+		}
+		for _, was := range before.Shelves {
+			for _, voter := range was.Voters {
+				if m := s.MachineOf(voter); m.Running() && !votesIn(s, m, was.ID) {
+					t.Errorf("shelf %d has had to give up %s", was.ID, m.Name)
+				}
+			}
+		}
+		if !waitsForRoom(s) || slices.Max(percents(s)) >= 100 {
+			t.Errorf("the status says that room is lacking: %t. The proxies are so many percent full: %v", waitsForRoom(s), percents(s))
+		}
+		s.Add("frankfurt").SetMemory(1 << 30)
+		s.Advance(10 * time.Second)
+		voters[4].Kill()
+		s.Advance(time.Minute)
+		s.Expect("osaka-2", key, `"kept"`)
+	})
+}
+
+func TestAShelfWithoutRoomGivesUpTheDeadIfThatLetsItBearAnotherDeath(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		key := s.Create("osaka-2")
+		s.MustPut("osaka-2", key, `"kept"`)
+		_, voters := cramp(s)
+		for _, m := range []*sim.Machine{voters[1], voters[2], voters[4]} {
+			m.Kill()
+			s.Advance(30 * time.Second)
 		}
 		s.Expect("osaka-2", key, `"kept"`)
 	})

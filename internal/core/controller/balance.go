@@ -27,7 +27,8 @@ func (p voterPlanner) bestMove(from object.ProxyID, neighbours []object.ProxyID)
 	l := p.layout
 	toBeat := p.room.cost(from, l.load[from], 0)
 	worthwhile := func(to object.ProxyID, size int) bool {
-		return p.room.cost(to, l.load[to]+2, size) < p.room.cost(from, l.load[from], 0)
+		known := p.room.limited(to) || !p.room.limited(from) // one that has told no share only seems to be empty
+		return known && p.room.cost(to, l.load[to]+2, size) < p.room.cost(from, l.load[from], 0)
 	}
 	for i := 0; i < len(p.next.Shelves) && worthwhile(neighbours[0], 0); i++ {
 		s := &p.next.Shelves[i]

@@ -7,35 +7,33 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-// makeDo is for a shelf that has lost voters, and has found no room for a whole new set. It replaces one at a time.
+// makeDo is for a shelf that has lost voters, and has found no room for a whole new set. It replaces one at a time,
+// with the room that a repair may take. No other shelf gives up a voter for it.
 //
-// If it has a voter to spare, it takes only the room that a repair may. If it has none, it does the first of these that works:
-//  1. It goes on with fewer places, which copies nothing: three voters of three bear a death, and three of five do not.
-//  2. Other shelves do so, until some proxy has room for a repair. No checkout is refused for that.
-//  3. It takes the room that a rescue may.
-//
-// A shelf gets its places back as a planned step. So it takes no room that another has needed.
+// If that fails and the next death would strand it, it gives up the places of the dead, which copies nothing: three voters
+// of three bear a death, and three of five do not. Only if those are in too few regions does it take the room of a rescue.
+// It gets its places back as a planned step, and so takes no room that another has needed.
 func (p voterPlanner) makeDo(s *atlas.Shelf) {
 	alive := slices.DeleteFunc(slices.Clone(s.Voters), p.layout.lost)
-	if len(alive) == len(s.Voters) || p.replaceOne(s, repair, nil) || len(alive) > len(s.Voters)/2+1 {
+	if len(alive) == len(s.Voters) || p.replaceOne(s, repair) || len(alive) > len(s.Voters)/2+1 {
 		return
 	}
-	if fewer := p.withFewerPlaces(s, 0); fewer != nil {
-		p.assign(s, fewer)
-	} else if !p.replaceOne(s, repair, p.vacate) {
-		p.replaceOne(s, rescue, nil)
+	if p.canDoAlone(s, alive) {
+		p.assign(s, alive)
+	} else {
+		p.replaceOne(s, rescue)
 	}
 }
 
-// replaceOne gives a lost voter's place to the cheapest proxy that has room, or for which makeRoom succeeds, and reports whether there was one.
-func (p voterPlanner) replaceOne(s *atlas.Shelf, why need, makeRoom func(object.ProxyID, *atlas.Shelf) bool) bool {
+// replaceOne gives a lost voter's place to the cheapest proxy that has room, and reports whether there was one.
+func (p voterPlanner) replaceOne(s *atlas.Shelf, why need) bool {
 	candidates := leftOut(slices.Concat(p.layout.proxies...), s.Voters)
 	slices.SortStableFunc(candidates, p.layout.byCost)
 	for _, to := range candidates {
 		at := slices.IndexFunc(s.Voters, func(from object.ProxyID) bool {
-			return p.layout.lost(from) && len(p.layout.in(p.next.Proxy(to).Region, swapped(s.Voters, from, to))) <= (len(s.Voters)-1)/2
+			return p.layout.lost(from) && p.layout.spread(to, swapped(s.Voters, from, to))
 		})
-		if at >= 0 && !p.room.unheard(s, to) && (!p.room.lacks(to, s, why) || makeRoom != nil && makeRoom(to, s)) {
+		if at >= 0 && !p.room.unheard(s, to) && !p.room.lacks(to, s, why) {
 			p.assign(s, swapped(s.Voters, s.Voters[at], to))
 			return true
 		}
@@ -43,40 +41,15 @@ func (p voterPlanner) replaceOne(s *atlas.Shelf, why need, makeRoom func(object.
 	return false
 }
 
-// vacate has other shelves do without a proxy, if that gives it room to repair one, and reports whether it does.
-func (p voterPlanner) vacate(id object.ProxyID, needy *atlas.Shelf) bool {
-	var donors []*atlas.Shelf
-	more := p.room.added(id, needy)
-	for i := 0; !p.room.bears(id, more, repair); i++ {
-		if i == len(p.next.Shelves) {
-			return false
-		}
-		if s := &p.next.Shelves[i]; s.Home != id && slices.Contains(s.Voters, id) && p.room.weighs(s) && p.withFewerPlaces(s, id) != nil {
-			donors = append(donors, s)
-			more -= p.room.sizes[s.ID]
-		}
-	}
-	for _, s := range donors {
-		p.assign(s, p.withFewerPlaces(s, id))
-	}
-	return true
+// canDoAlone reports whether some of a shelf's voters, all healthy, would make a whole set.
+func (p voterPlanner) canDoAlone(s *atlas.Shelf, voters []object.ProxyID) bool {
+	return len(voters)%2 == 1 && s.State == atlas.Open && !slices.ContainsFunc(voters, func(id object.ProxyID) bool {
+		sound := p.next.Proxy(id).State == atlas.Up && !p.layout.silent(id) && slices.Contains(p.news.shelf(s.ID).Healthy, id)
+		return !sound || !p.layout.spread(id, voters)
+	})
 }
 
-// withFewerPlaces is a shelf's voters less two, all healthy and without some proxy, or nil if those would be in too few regions.
-func (p voterPlanner) withFewerPlaces(s *atlas.Shelf, without object.ProxyID) (voters []object.ProxyID) {
-	size, news := len(s.Voters)-2, p.news.shelf(s.ID)
-	if size < atlas.MinRegions || s.State != atlas.Open || !p.news.led(s.ID) {
-		return nil
-	}
-	for _, id := range s.Voters {
-		proxy := p.next.Proxy(id)
-		sound := proxy.State == atlas.Up && !p.layout.silent(id) && slices.Contains(news.Healthy, id)
-		if sound && id != without && len(p.layout.in(proxy.Region, voters)) < (size-1)/2 {
-			voters = append(voters, id)
-		}
-	}
-	if len(voters) < size {
-		return nil
-	}
-	return voters[:size]
+// spread reports whether the region of one voter has fewer than half of them.
+func (l *layout) spread(id object.ProxyID, voters []object.ProxyID) bool {
+	return len(l.in(l.atlas.Proxy(id).Region, voters)) <= (len(voters)-1)/2
 }
