@@ -53,9 +53,8 @@ func (k *consumer) follow() (stop func()) {
 	return k.cluster.meanwhile(100*time.Millisecond, func() { k.turn(false) })
 }
 
-// end reads the rest, once all writes have ended.
+// end reads the rest, as soon as all writes have ended. A page from leaders that is caught up must have them all.
 func (k *consumer) end() *record.Reading {
-	k.cluster.run.sleep(time.Second) // a holder may hear of a commit after the client
 	k.CaughtUp = k.cluster.run.until(recovery, func() bool { return k.turn(true) })
 	return &k.Reading
 }
