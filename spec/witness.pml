@@ -6,12 +6,13 @@
  * disks or with copies from before the write. Two proxies are outside it. They may crash at any time, but
  * their disks do not go back. Messages are late, repeated and lost.
  *
- * It checks that the group never serves without a write that has been confirmed.
+ * It checks that the group never serves without a write that has been confirmed, and is never refuted unless a write has committed.
  *
  * WAY says how the write is confirmed:
  *   0  by an answer to outsider 0
  *   1  by a parcel to outsider 0, which answers no request
  *   2  by a voter, to its own client
+ *   3  the same, but the courier asks the witness as it commits, whether or not the leader ever hears of that
  * With EXCUSED, inquiries do not wait for outsider 0, as for a proxy that the atlas calls silent.
  *
  * A read that shows the write confirms it in the same ways.
@@ -34,7 +35,7 @@
 #endif
 
 /* BREAK_SECOND_WITNESS: an origin that is no reliable witness confirms by itself. */
-#if (WAY == 2 || defined(EXCUSED)) && !defined(BREAK_SECOND_WITNESS)
+#if (WAY >= 2 || defined(EXCUSED)) && !defined(BREAK_SECOND_WITNESS)
 #define SECONDED seconded
 #else
 #define SECONDED true
@@ -48,7 +49,7 @@
 #endif
 
 /* BREAK_MARK_SYNCED: an answer does not wait for its mark to reach the disk. */
-#if WAY == 2 || defined(BREAK_MARK_SYNCED)
+#if WAY >= 2 || defined(BREAK_MARK_SYNCED)
 #define SYNCED true
 #else
 #define SYNCED disk[0]
@@ -59,6 +60,13 @@
 #define SAVED known[1]
 #else
 #define SAVED disk[1]
+#endif
+
+/* BREAK_EARLY_MARK: the witness is asked beside the commit, which may then fail. */
+#ifdef BREAK_EARLY_MARK
+#define COURIER_ASKS serving
+#else
+#define COURIER_ASKS (WAY == 3 && wroteIn == life)
 #endif
 
 /* Whether an outsider believes a mark that answers no request of its own. */
@@ -121,7 +129,7 @@ inline crash(o) {
 	checked[o] = 0;
 	fresh[o] = false;
 	if
-	:: o == 0 -> told = told && WAY == 1; holding = holding && WAY == 2
+	:: o == 0 -> told = told && WAY == 1; holding = holding && WAY >= 2
 	:: o == 1 -> asking = false; taken = false
 	fi
 }
@@ -138,10 +146,11 @@ end:	do
 
 active proctype group() {
 end:	do
-	:: d_step { serving && wroteIn == 0 -> has = true; wroteIn = life; told = WAY != 2 && !DELAYS; delayed = DELAYS; holding = WAY == 2 }
+	:: d_step { serving && wroteIn == 0 -> has = true; wroteIn = life; told = WAY < 2 && !DELAYS; delayed = DELAYS; holding = WAY == 2 }
+	:: d_step { WAY == 3 && wroteIn == life -> holding = true }
 	:: d_step { delayed && seconded -> told = true }
 	:: atomic { life <= RESTARTS ->
-		life++; serving = false; refuted = false; delayed = false; holding = holding && WAY != 2;
+		life++; serving = false; refuted = false; delayed = false; holding = holding && WAY < 2;
 		if
 		:: has = false
 		:: skip
@@ -153,11 +162,12 @@ end:	do
 active proctype confirmation() {
 end:	do
 	:: d_step { told -> known[0] = true; holding = holding || BELIEVED }
-	:: d_step { holding || delayed -> asking = true }
+	:: d_step { holding || delayed || COURIER_ASKS -> asking = true }
 	:: d_step { asking -> known[1] = true; taken = true }
 	:: d_step { taken && SAVED -> seconded = true }
 	:: d_step { holding && SYNCED && SECONDED -> confirmed = true }
 	:: assert(!(confirmed && serving && !has))
+	:: assert(!(refuted && wroteIn == 0))
 #ifdef REACH_RESUMPTION
 	:: assert(!(confirmed && serving && wroteIn == 2 && life == 3))
 #endif

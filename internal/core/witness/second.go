@@ -27,6 +27,9 @@ const (
 // may be a voter, whose disk would go back with the shelf's, or one that inquiries do not wait for.
 // It holds the news until the nearest proxy that is neither has saved the mark.
 //
+// If that is in another region, to ask it after the commit would double a write's wait. So the holder has it asked by the
+// voter there that completes the quorum, as that commits (custody/courier.go). Its word then comes home just behind that voter's.
+//
 // A shelf must serve even if only its voters are left. So if no such proxy answers, commits go without until one does.
 type secondWitness struct {
 	env       *env.Env
@@ -42,10 +45,14 @@ type unwitnessed struct {
 	id            object.ShelfID
 	held          []heldNews // in order of arrival
 	newest, saved object.Mark
-	due           bool // newest is to be sent in this round
-	alone         bool // nobody has answered within witnessPatience
+	sent          object.Mark // the last that was sent from here
+	// byCourier is the last that a courier is to send. It may never commit, so it must not be sent from here.
+	byCourier object.Mark
+	due       bool // newest is to be sent in this round
+	alone     bool // nobody has answered within witnessPatience
 
 	view       *atlas.View
+	members    []object.ProxyID // by view
 	candidates []object.ProxyID // by view, the nearest first
 	width      int              // how many of those are asked
 	widenedAt  time.Duration
@@ -56,6 +63,8 @@ type heldNews struct {
 	mark    object.Mark
 	since   time.Duration
 	size    int
+	// passing is set for an answer whose origin would see to a witness itself. It waits here only while one is prompt.
+	passing bool
 }
 
 // reliableWitness reports whether a proxy is outside a shelf, and every inquiry waits for it.
@@ -71,20 +80,22 @@ func (s *secondWitness) want(mark object.Mark) (waits bool) {
 	u := s.shelf(mark.Shelf)
 	if len(u.candidates) > 0 && mark.Compare(u.newest) > 0 {
 		// A read's mark may be old. The latest costs no more to save, and spares the reads that follow.
-		u.newest, u.due = slices.MaxFunc([]object.Mark{mark, s.committed(mark.Shelf)}, object.Mark.Compare), true
+		u.newest = slices.MaxFunc([]object.Mark{mark, s.committed(mark.Shelf)}, object.Mark.Compare)
 	}
+	u.due = u.due || mark.Compare(u.saved) > 0 && mark.Compare(u.sent) > 0 && mark.Compare(u.byCourier) > 0
 	return len(u.candidates) > 0 && !u.alone && mark.Compare(u.saved) > 0
 }
 
-// hold calls release once a mark that is wanted has its witness. It reports whether there was room to wait.
-func (s *secondWitness) hold(mark object.Mark, size int, release func()) bool {
+// hold releases some news once its mark, which is wanted, has its witness. It reports whether there was room to wait.
+func (s *secondWitness) hold(news heldNews) bool {
 	if s.count >= maxHeldAnswers || s.bytes >= maxHeldBytes {
 		return false
 	}
 	s.count++
-	s.bytes += size
-	u := s.shelf(mark.Shelf)
-	u.held = append(u.held, heldNews{release, mark, s.env.Now, size})
+	s.bytes += news.size
+	news.since = s.env.Now
+	u := s.shelf(news.mark.Shelf)
+	u.held = append(u.held, news)
 	return true
 }
 
@@ -95,15 +106,15 @@ func (s *secondWitness) shelf(id object.ShelfID) *unwitnessed {
 	}
 	u := s.shelves[at]
 	if u.view != s.env.View {
-		u.view, u.candidates = s.env.View, s.candidates(id)
+		u.view, u.members = s.env.View, s.env.View.Members(id)
+		u.candidates = s.candidates(u.members)
 	}
 	return u
 }
 
 // candidates is empty if this proxy needs no other. Among equally near ones, each proxy begins after its own number.
-func (s *secondWitness) candidates(id object.ShelfID) (ids []object.ProxyID) {
+func (s *secondWitness) candidates(members []object.ProxyID) (ids []object.ProxyID) {
 	view := s.env.View
-	members := view.Members(id)
 	if reliableWitness(view, view.Proxy(s.env.Self), members) {
 		return nil
 	}
@@ -131,13 +142,22 @@ func (s *secondWitness) asked(u *unwitnessed) []object.ProxyID {
 	return alive[:min(u.width, len(alive))]
 }
 
+// abroad lists the candidates that a courier might ask. It is empty if one is in this region, or one has lately been late.
+func (s *secondWitness) abroad(id object.ShelfID) []object.ProxyID {
+	u := s.shelf(id)
+	if len(u.candidates) == 0 || s.env.Near(u.candidates[0]) || u.width > 1 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(u.candidates), s.suspected)
+}
+
 // flush sends one request for all the news of a round.
 func (s *secondWitness) flush() {
 	for _, u := range s.shelves {
 		if !u.due {
 			continue
 		}
-		u.due = false
+		u.due, u.sent = false, u.newest
 		for _, id := range s.asked(u) {
 			s.env.Send(id, &wire.SaveMark{Stamp: s.env.Now, Mark: u.newest})
 		}
@@ -154,13 +174,16 @@ func (s *secondWitness) onSaved(m *wire.MarkSaved) {
 }
 
 func (s *secondWitness) releaseUpTo(u *unwitnessed, mark object.Mark) {
+	s.release(u, func(news heldNews) bool { return news.mark.Compare(mark) <= 0 })
+}
+
+func (s *secondWitness) release(u *unwitnessed, isDue func(heldNews) bool) {
 	var due []heldNews
 	u.held = slices.DeleteFunc(u.held, func(news heldNews) bool {
-		covered := news.mark.Compare(mark) <= 0
-		if covered {
+		if isDue(news) {
 			due = append(due, news)
 		}
-		return covered
+		return isDue(news)
 	})
 	for _, next := range due {
 		s.count--
@@ -191,6 +214,7 @@ func (s *secondWitness) tick() {
 		case now-since > 2*s.env.OneWay(asked[0])+saveTime+4*s.env.Delay && now-u.widenedAt >= saveTime:
 			u.width = min(2*u.width, maxWitnessesAsked)
 			u.widenedAt, u.due = now, true
+			s.release(u, func(news heldNews) bool { return news.passing })
 		}
 	}
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
@@ -18,18 +19,24 @@ func (w *Witness) Confirm(a *wire.Answer, release func(*wire.Answer)) {
 	if a.Outcome.Status.Refused() {
 		mark = object.Mark{}
 	}
-	saved := release // a holder's own log is its memory
-	if a.Holder != w.env.Self {
+	saved := release
+	if a.Holder != w.env.Self && !w.logged(a.Mark) { // otherwise its own log is its memory
 		w.saver.hurry(a.Mark)
 		saved = func(a *wire.Answer) { w.saver.afterSave(a, release) }
 	}
 	if waits := w.second.want(mark); !waits {
 		saved(a)
-	} else if held := w.second.hold(mark, a.Outcome.Size(), func() { saved(a) }); held {
+	} else if held := w.second.hold(heldNews{mark: mark, size: a.Outcome.Size(), release: func() { saved(a) }}); held {
 		w.OnHeld(a, 2*witnessPatience)
 	} else {
 		release(nil)
 	}
+}
+
+// logged reports whether this proxy votes in a shelf, and has a marked entry in the log on its disk.
+func (w *Witness) logged(mark object.Mark) bool {
+	group := w.replicas.ShelfGroup(mark.Shelf)
+	return group != nil && group.HasSynced(mark)
 }
 
 // AfterSave calls then once a watched state's mark is on this disk, unless there is no room to wait. Its sender has seen to any second witness.
@@ -44,11 +51,34 @@ func (w *Witness) AfterSave(m *wire.WatchAnswer, then func()) {
 // Delays takes over a message, and reports that it did, if it may leave only once a commit has a witness. With no room to wait, it is lost.
 func (w *Witness) Delays(to object.ProxyID, m wire.Message) bool {
 	mark := w.owed(to, m)
-	waits := w.second.want(mark)
-	if waits {
-		w.second.hold(mark, payloadOf(m), func() { w.Transmit(to, m) })
+	if waits := w.second.want(mark); waits {
+		w.second.hold(heldNews{mark: mark, size: payloadOf(m), release: func() { w.Transmit(to, m) }})
+		return true
 	}
-	return waits
+	a, answers := m.(*wire.Answer)
+	return answers && w.passesWord(to, a)
+}
+
+// passesWord takes over an answer for a fellow voter, if a courier sees to its witness. It sends that one's word
+// ahead of the answer, so that the voter need not ask another region again.
+func (w *Witness) passesWord(to object.ProxyID, a *wire.Answer) bool {
+	if to == w.env.Self || a.Mark.Index == 0 || a.Outcome.Status.Refused() {
+		return false
+	}
+	u := w.second.shelf(a.Mark.Shelf)
+	if a.Mark.Compare(u.byCourier) > 0 || !slices.Contains(u.members, to) {
+		return false
+	}
+	release := func() {
+		if a.Mark.Compare(u.saved) <= 0 {
+			w.Transmit(to, &wire.MarkSaved{Mark: u.saved})
+		}
+		w.Transmit(to, a)
+	}
+	if !w.second.want(a.Mark) || !w.second.hold(heldNews{mark: a.Mark, size: payloadOf(a), release: release, passing: true}) {
+		release()
+	}
+	return true
 }
 
 // owed marks the commit that a message tells of, if its receiver will not see to a witness.
@@ -118,7 +148,7 @@ func (w *Witness) WhenWitnessed(id object.ShelfID, at time.Duration, done func(b
 	}
 	if waits := w.second.want(mark); !waits {
 		release()
-	} else if held := w.second.hold(mark, 0, release); !held {
+	} else if held := w.second.hold(heldNews{mark: mark, release: release}); !held {
 		done(false)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -114,5 +116,26 @@ func TestAnAnswerWaitsUntilItsMarkIsOnItsOriginsDisk(t *testing.T) {
 	early := released
 	if w.saver.synced(1); early || !released {
 		t.Errorf("it is released before the sync: %t, and after: %t", early, released)
+	}
+}
+
+// A voter's own log stands for its mark, but only if its disk has the entry.
+func TestAnAnswerAtAVoterWaitsForItsMarkUnlessItsLogHasTheEntry(t *testing.T) {
+	v := newVoter(t, format.Newest)
+	group := v.replicas.ShelfGroup(1)
+	v.host.Send = func(object.ProxyID, *replica.Message) {}
+	mark := object.Mark{Shelf: 1, Term: 2, Index: 2}
+	group.Receive(fellowVoter, &replica.Message{Type: uint8(raftpb.MsgApp), Term: 2, LogTerm: 1, Index: 1, Entries: []replica.Entry{{Index: 2, Term: 2}}})
+	group.Advance()
+	v.note(wire.KnownMark{Mark: mark})
+	v.witnessed(mark)
+	passes := func() (released bool) {
+		v.Confirm(&wire.Answer{Shelf: 1, Holder: fellowVoter, Mark: mark}, func(*wire.Answer) { released = true })
+		return released
+	}
+	early := passes()
+	_, serial, _ := v.host.Drain()
+	if v.host.Synced(serial); early || !passes() {
+		t.Errorf("it passes before the entry's sync: %t, and after: %t", early, passes())
 	}
 }

@@ -239,6 +239,12 @@ func (w *Witness) OnSaveMark(from object.ProxyID, m *wire.SaveMark) {
 // OnMarkSaved takes the word of a second witness.
 func (w *Witness) OnMarkSaved(m *wire.MarkSaved) { w.second.onSaved(m) }
 
+// Abroad implements custody.Witnesses.
+func (w *Witness) Abroad(id object.ShelfID) []object.ProxyID { return w.second.abroad(id) }
+
+// Expect implements custody.Witnesses.
+func (w *Witness) Expect(mark object.Mark) { w.second.shelf(mark.Shelf).byCourier = mark }
+
 // Flush asks for the second witnesses that this round's news needs.
 func (w *Witness) Flush() { w.second.flush() }
 
