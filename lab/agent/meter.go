@@ -109,7 +109,7 @@ func (m *meter) count(pid int, metrics string) {
 		api.MetricJWTChecks: &m.cost.JWTChecks, api.MetricCoreBusy: &m.cost.CoreSeconds,
 		api.MetricWANBytes: &m.cost.WANBytes, api.MetricMoves: &m.cost.Moves, api.MetricVisits: &m.cost.Visits,
 		api.MetricMigrations: &m.cost.Migrations, api.MetricElections: &m.cost.Elections, api.MetricHandovers: &m.cost.Handovers,
-		"fletch_disk_sync_seconds_sum": &m.cost.SyncSeconds,
+		"fletch_disk_sync_seconds_sum": &m.cost.SyncSeconds, "fletch_core_paced_seconds_total": &m.cost.PacedSeconds,
 	} {
 		*total += m.advance(name, sumOf(metrics, name))
 	}

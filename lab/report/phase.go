@@ -235,8 +235,8 @@ type Cost struct {
 	JWTChecks                                                 float64
 	// PID is that of its process at the phase's end, or 0 if it had none.
 	PID int
-	// CoreSeconds is how long its one serial thread was busy.
-	CoreSeconds float64
+	// CoreSeconds is how long its one serial thread was busy, and PacedSeconds how long that put its rounds off.
+	CoreSeconds, PacedSeconds float64
 	// KernelSeconds is the part of CPU that was the kernel's. ReadySeconds is how long its threads waited for a processor, and SyncSeconds its logs for their disk.
 	KernelSeconds, ReadySeconds, SyncSeconds float64
 	// Traces is empty unless the run asks for them.

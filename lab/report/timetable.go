@@ -82,6 +82,7 @@ func proxyRows() []timeRow {
 		{"Cores in the kernel, for sockets and files", func(t ProxyTime) Figure { return t.Kernel }},
 		{"Threads that wait for a core", func(t ProxyTime) Figure { return t.Ready }},
 		{"The serial thread is busy", func(t ProxyTime) Figure { return t.Serial }},
+		{"Rounds are put off", func(t ProxyTime) Figure { return t.Paced }},
 		{"A sync is under way", func(t ProxyTime) Figure { return t.Syncing }},
 		{"Stolen by the host", func(t ProxyTime) Figure { return t.Stolen }},
 	} {

@@ -51,6 +51,7 @@ type ProxyTime struct {
 	// These are shares: of the time, for its serial thread's rounds and its logs' syncs, and of its machine's time, for its host.
 	Serial  Figure `json:"serial"`
 	Syncing Figure `json:"syncing"`
+	Paced   Figure `json:"paced"`
 	Stolen  Figure `json:"stolen"`
 }
 
@@ -74,7 +75,7 @@ func timeUse(costs []Cost, seconds float64) *TimeUse {
 		use.Proxies = append(use.Proxies, ProxyTime{
 			Name: c.Proxy, RegionalP99Ms: regional.quantile(0.99),
 			Computing: Figure(max(c.CPU.Seconds()-c.KernelSeconds, 0) / seconds), Kernel: Figure(c.KernelSeconds / seconds), Ready: Figure(c.ReadySeconds / seconds),
-			Serial: Figure(c.CoreSeconds / seconds), Syncing: Figure(c.SyncSeconds / seconds), Stolen: Figure(c.Stolen),
+			Serial: Figure(c.CoreSeconds / seconds), Syncing: Figure(c.SyncSeconds / seconds), Paced: Figure(c.PacedSeconds / seconds), Stolen: Figure(c.Stolen),
 		})
 	}
 	n := len(checkouts)

@@ -30,12 +30,14 @@ const (
 // Percent is a share of time.
 type Percent uint8
 
-// MachineTime is how all of a machine's processors have spent their time so far.
+// MachineTime is how the processors that a proxy may use have spent their time so far.
 type MachineTime struct {
 	Busy, Idle time.Duration
 	// Stolen is the time in which a virtual machine wanted to run, and its host ran others.
 	Stolen time.Duration
 }
+
+func (t MachineTime) total() time.Duration { return t.Busy + t.Idle + t.Stolen }
 
 // Host judges whether the host of a virtual machine takes so much of its time that others should do its work.
 // Processor cannot tell, since the kernel books that time as running or queued, which look like load.
@@ -56,6 +58,7 @@ type Host struct {
 	readAt       time.Duration
 	readings     []MachineTime // the ends of the last windows
 	stolen, idle Percent
+	spare        float64
 	neighbours   map[object.ProxyID]neighbourHost
 	usual        Percent
 
@@ -119,6 +122,9 @@ func (h *Host) read() {
 	busy, idle, stolen := max(last.Busy-first.Busy, 0), max(last.Idle-first.Idle, 0), max(last.Stolen-first.Stolen, 0)
 	h.stolen = percent(stolen, busy+stolen)
 	h.idle = percent(idle, busy+idle+stolen)
+	before := h.readings[max(len(h.readings)-2, 0)]
+	lately := 100 * float64(last.Idle-before.Idle) / float64(max(last.total()-before.total(), 1))
+	h.spare = ramp(lately, float64(shortBelow), float64(restsAbove))
 }
 
 func percent(part, whole time.Duration) Percent {
@@ -148,6 +154,9 @@ func (h *Host) Usual() Percent { return h.usual }
 
 // Idle is the share of its time that the machine has lately had no use for.
 func (h *Host) Idle() Percent { return h.idle }
+
+// Spare is 1 if the machine has rested in the last window, 0 if it was short of time or nothing is known, and else in between.
+func (h *Host) Spare() float64 { return h.spare }
 
 // InDoubt reports whether the host steals enough for the neighbours' shares to matter.
 func (h *Host) InDoubt() bool { return h.starved || h.stolen >= worseBy }

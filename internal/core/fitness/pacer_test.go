@@ -24,13 +24,38 @@ func TestRoundsAreSpacedOnlyUnderAHeavyLoad(t *testing.T) {
 		var p pacer
 		const windows = 20
 		for i := range time.Duration(windows + 1) {
-			p.endWindow(100, i*c.ran, i*c.queued, c.cores)
+			p.endWindow(100, i*c.ran, i*c.queued, c.cores, 0)
 		}
 		if p.gap().Round(10*time.Microsecond) != c.want {
 			t.Errorf("%s: a gap of %v", name, p.gap())
 		}
-		if p.endWindow(100, windows*c.ran, windows*c.queued, c.cores); p.gap() != 0 {
+		if p.endWindow(100, windows*c.ran, windows*c.queued, c.cores, 0); p.gap() != 0 {
 			t.Errorf("%s: a gap of %v after an idle window", name, p.gap())
+		}
+	}
+}
+
+// The figures are those of the median proxy on rented machines in a sale.
+func TestAWaitForAProcessorSpacesNothingOnAMachineWithIdleTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		idle   time.Duration // in each 100
+		cores  int
+		spaced bool
+	}{
+		"an idle machine":   {60, 8, false},
+		"a crowded machine": {10, 8, true},
+		"perhaps a quota":   {60, 2, true},
+	} {
+		var now time.Duration
+		h := Host{Clock: func() MachineTime { return MachineTime{Busy: now * (100 - c.idle) / 100, Idle: now * c.idle / 100} }}
+		p := Processor{Clocks: Clocks{Ran: func() time.Duration { return now * 72 / 100 }, Queued: func() time.Duration { return now * 66 / 100 }, Cores: c.cores}}
+		for ; now < 5*time.Second; now += ms {
+			h.Tick(now, false)
+			p.Spare = h.Spare()
+			p.BeginRound(now, now)
+		}
+		if p.Gap() > 0 != c.spaced || p.Pace() > 0 != c.spaced {
+			t.Errorf("%s: rounds are %v apart, and packets %v", name, p.Gap(), p.Pace())
 		}
 	}
 }

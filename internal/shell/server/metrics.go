@@ -17,7 +17,7 @@ type shellMetrics struct {
 	syncs    prometheus.Histogram
 }
 
-func newMetrics(links *transport.Links, memory budget.Budget, busy func() time.Duration) *shellMetrics {
+func newMetrics(links *transport.Links, memory budget.Budget, l *loop) *shellMetrics {
 	m := &shellMetrics{registry: prometheus.NewRegistry()}
 	add := promauto.With(m.registry)
 	m.syncs = add.NewHistogram(prometheus.HistogramOpts{
@@ -26,7 +26,9 @@ func newMetrics(links *transport.Links, memory budget.Budget, busy func() time.D
 	})
 	add.NewGauge(prometheus.GaugeOpts{Name: "fletch_memory_budget_bytes", Help: "The memory that the process may have."}).Set(float64(memory))
 	add.NewCounterFunc(prometheus.CounterOpts{Name: api.MetricCoreBusy, Help: "Time that the core's one thread has spent in rounds, waits for a processor included."},
-		func() float64 { return busy().Seconds() })
+		func() float64 { return time.Duration(l.busy.Load()).Seconds() })
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "fletch_core_paced_seconds_total", Help: "Time for which rounds were put off, to save processor time."},
+		func() float64 { return time.Duration(l.rested.Load()).Seconds() })
 	counter := func(name, help string, read func(transport.Stats) uint64) {
 		add.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read(links.Stats())) })
 	}
