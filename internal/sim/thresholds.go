@@ -35,7 +35,7 @@ func (t Thresholds) scale(seed uint64) env.Scale {
 	}
 	chosen := map[int]int{}
 	if t.Rushes {
-		chosen = map[int]int{exec.RushFrom: 20, exec.SwampedFrom: 30, exec.SwampedFrom / 2: 15, exec.SwampedFrom / 4: 8, admission.FirstSize: admission.FirstSize}
+		chosen = map[int]int{exec.RushFrom: 20, exec.SwampedFrom: 30, exec.SwampedFrom / 2: 15, admission.FirstSize: admission.FirstSize}
 	}
 	return func(threshold int) int {
 		if chosen[threshold] == 0 {

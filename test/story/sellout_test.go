@@ -230,7 +230,7 @@ func TestASharedReadFollowsAnObjectThatHasLeft(t *testing.T) {
 		story.Intercept(s.Stage, story.All[*wire.ArrowUpdate])
 		story.Intercept(s.Stage, story.All[*wire.ArrowBroadcast])
 		given := story.Watch(s.Stage, story.Carries(s.block))
-		busy := wire.ObjectHint{Rate: 100} // a sale does not move for less
+		busy := wire.ObjectHint{Place: object.Place{Shelf: s.Shelf("osaka-1")}, Rate: 1e5} // a sale moves only to a heavier side
 		s.Inject(s.Machine("osaka-1"), s.Machine(venue), &wire.Want{Route: wire.Route{Key: s.block}, Taker: s.Shelf("osaka-1"), TakerLoad: busy})
 		s.Await("the parcel", given.Any)
 		s.MustPut("osaka-1", s.block, "7")

@@ -223,3 +223,25 @@ func TestATimerThatOnlyASwampedShelfCanStartIsPrompt(t *testing.T) {
 		}
 	})
 }
+
+// Behind a slow holder a sale's objects are used too seldom to be hot, and all operations chase their carts.
+func TestAnOperationThatHasChasedEnoughDragsNoBusyObjectToItsCart(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		block, cart := s.Create(venue), s.Create(shopper)
+		for range 30 {
+			s.Succeeded(s.Do(venue, &object.Operation{ID: s.NewID(), Keys: []object.Key{block}, Writes: 1, Txn: &object.Txn{}}))
+			s.Advance(50 * time.Millisecond)
+		}
+		request := story.Intercept(s, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == shopper && l.Message.Route.Key == cart })
+		moved := story.Watch(s, story.Carries(block))
+		call := s.Submit("virginia-3", &object.Operation{ID: s.NewID(), Keys: []object.Key{cart, block}, Writes: 2, Txn: &object.Txn{}})
+		s.Await("the request", request.Any)
+		request.End()
+		weary := *request.Seen[0].Message
+		weary.Stops = 100
+		s.Inject(request.Seen[0].From, s.Machine(shopper), &weary)
+		if s.Advance(600 * time.Millisecond); !call.Answered || moved.Any() {
+			t.Errorf("answered: %t; the block has moved: %t", call.Answered, moved.Any())
+		}
+	})
+}

@@ -24,8 +24,8 @@ const (
 	fullFor = 3 * Patience
 	// spare is how much a window grows in a round trip, whatever the wait.
 	spare = 2
-	// deepestCut is the most that one request takes off a window. It halves in a round trip.
-	deepestCut = 0.5
+	// deepestCut is the most that one request takes off a window: its own place.
+	deepestCut = 1
 	// network is about the longest that a request takes where nothing is full: it may cross the world, and fetch objects on its way.
 	network = 300 * time.Millisecond
 	// idleBelow is the wait in work queues below which all proxies on a request's way have time to spare.
@@ -111,9 +111,11 @@ func (w *Window) Enter(now time.Duration) {
 
 // Reopen adds a place for a request that goes to a new leader, so the window at most doubles. That leader works
 // off a whole window before its first answers have committed, and would then idle while the line expires.
-func (w *Window) Reopen() {
-	w.size++
-	w.fullAt = 0
+// If the last one was full, this one will be too.
+func (w *Window) Reopen(now time.Duration) {
+	if !w.Full(now) {
+		w.size++
+	}
 }
 
 // Leave frees a request's place, and draws no conclusion.
@@ -123,7 +125,11 @@ func (w *Window) Leave() { w.underWay-- }
 //
 // A full proxy delays a request in many more places than its queue: in each hop, move and commit. So behind a queue, all counts that
 // the network does not explain. Without one, a long trip shows a slow link or disk, which a smaller window would not help.
-func (w *Window) WholeWait(trip, queued, gather time.Duration) time.Duration {
+// But a rush can fill a link or a relay, which report no queue. So there a slow link explains only as much again as the network.
+func (w *Window) WholeWait(trip, queued, gather time.Duration, rush bool) time.Duration {
+	if rush {
+		queued = max(queued, trip-2*network-w.slack)
+	}
 	if queued >= idleBelow {
 		return max(queued, trip-max(w.idleTrip, network)-w.slack)
 	}

@@ -279,7 +279,7 @@ func TestAFullHolderGetsNoProbes(t *testing.T) {
 func TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain(t *testing.T) {
 	w := newWindow(object.Normal)
 	for range fill(&w) {
-		w.Answered(2*Patience, w.WholeWait(2*Patience, 0, 0), start+2*Patience)
+		w.Answered(2*Patience, w.WholeWait(2*Patience, 0, 0, false), start+2*Patience)
 	}
 	if sent := fill(&w); sent < FirstSize {
 		t.Errorf("it got %d", sent)
@@ -289,18 +289,18 @@ func TestAHolderThatWasOnlyStoppedSoonGetsMoreAgain(t *testing.T) {
 func TestAllOfATripCountsButWhatTheNetworkExplains(t *testing.T) {
 	const slow = 3 * network
 	w := newWindow(object.Normal)
-	if wait := w.WholeWait(slow, idleBelow, 0); wait != slow-network {
+	if wait := w.WholeWait(slow, idleBelow, 0, false); wait != slow-network {
 		t.Errorf("behind a queue, the wait is %v", wait)
 	}
-	if wait := w.WholeWait(slow, 0, slow); wait != slow-network {
+	if wait := w.WholeWait(slow, 0, slow, false); wait != slow-network {
 		t.Errorf("the wait for objects is %v", wait)
 	}
 	for range 4 * memory {
-		if wait := w.WholeWait(slow, 0, 0); wait != 0 {
+		if wait := w.WholeWait(slow, 0, 0, false); wait != 0 {
 			t.Fatalf("on a slow link, the wait is %v", wait)
 		}
 	}
-	if wait := w.WholeWait(slow, idleBelow, 0); wait > Target/2 {
+	if wait := w.WholeWait(slow, idleBelow, 0, false); wait > Target/2 {
 		t.Errorf("behind a short queue on that link, the wait is %v", wait)
 	}
 }
@@ -319,5 +319,17 @@ func TestAFarWindowGrowsBackQuicklyOnceTheQueueHasGone(t *testing.T) {
 	}
 	if w.size < 2*FirstSize {
 		t.Errorf("in a round trip it grew from %d to %.1f", FirstSize, w.size)
+	}
+}
+
+func TestInARushALongTripShowsAFullLink(t *testing.T) {
+	w := newWindow(object.Normal)
+	for range 4 * memory {
+		if wait := w.WholeWait(2*network, 0, 0, true); wait != 0 {
+			t.Fatalf("on a slow link, the wait is %v", wait)
+		}
+	}
+	if wait := w.WholeWait(time.Second, 0, 0, true); wait <= Target {
+		t.Errorf("on a full one, it is %v", wait)
 	}
 }

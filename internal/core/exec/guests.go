@@ -163,15 +163,14 @@ func (x venue) Hosted(g *wire.Guest, effects *object.Effects, home object.ShelfI
 // invitesGuests reports whether guests would gain. They cost their homes a commit more than a visit does, so
 // they are invited only once the shelf is swamped, and then until its load has halved.
 func (s *Shelf) invitesGuests() bool {
-	load, now := int(s.Stats.Load(s.Env.Now)), s.Env.Now
 	switch {
 	case !s.Env.HostsGuests || s.Env.View.Format.InUse < wire.GuestsSince || !s.host.Open():
 		s.inviting = false
-	case load >= s.Env.Scale.Of(SwampedFrom) || s.Env.Backlogged && load >= s.Env.Scale.Of(SwampedFrom/4):
+	case s.asked(SwampedFrom):
 		s.inviting = true
-	case now-s.ledSince < inheritedFor:
+	case s.measuresRush():
 		s.inviting = s.inviting || s.host.Ran+s.host.Declined > 0
-	case load < s.Env.Scale.Of(SwampedFrom/2):
+	case !s.asked(SwampedFrom / 2):
 		s.inviting = false
 	}
 	return s.inviting

@@ -44,10 +44,7 @@ func (s *Shelf) rush() *wire.Rush {
 }
 
 // Swamped reports whether the shelf is in a rush with so many operations that their procedures should leave the core's thread.
-// A queue shows that fewer are enough on this machine.
-func (x *Executor) Swamped() bool {
-	return x.shelf.rushesWith(SwampedFrom) || x.shelf.Env.Backlogged && x.shelf.rushesWith(SwampedFrom/4)
-}
+func (x *Executor) Swamped() bool { return x.shelf.rushesWith(SwampedFrom) }
 
 // NearlySwamped stays true through the dip of a failover.
 func (x *Executor) NearlySwamped() bool { return x.shelf.rushesWith(SwampedFrom / 2) }
@@ -65,15 +62,17 @@ func (x *Executor) InLargeRush() bool {
 	return int(demand) >= x.shelf.Env.Scale.Of(3*RushFrom) && x.shelf.rush() != nil
 }
 
-func (s *Shelf) rushesWith(operations int) bool {
-	return s.rush() != nil && int(s.Stats.Load(s.Env.Now)) >= s.Env.Scale.Of(operations)
+func (s *Shelf) rushesWith(operations int) bool { return s.rush() != nil && s.asked(operations) }
+
+// asked reports whether the shelf has so many operations a second, or else more than it can do. Its load
+// counts only those that run, so a holder that is slow enough would never reach any threshold.
+func (s *Shelf) asked(operations int) bool {
+	return s.Stats.Backlogged(s.Env.Now) || int(s.Stats.Load(s.Env.Now)) >= s.Env.Scale.Of(operations)
 }
 
-// measuresRush reports whether this leader has inherited a rush, and has yet to see which objects it is for.
+// measuresRush reports whether this leader is so new that it has yet to see which objects are hot.
 // It takes the origins' word meanwhile. A sale's price book, which is never written, would seem light enough to carry off.
-func (s *Shelf) measuresRush() bool {
-	return s.Counts.Runs < uint64(s.Env.Scale.Of(SwampedFrom/16)) && s.rushesWith(SwampedFrom)
-}
+func (s *Shelf) measuresRush() bool { return s.Env.Now-s.ledSince < inheritedFor }
 
 // swampsShelf reports whether an object is one of the hot ones of a swamped shelf.
 func (s *Shelf) swampsShelf(key object.Key) bool {

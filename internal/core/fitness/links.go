@@ -42,5 +42,12 @@ func (l *Links) Answered(roundTrip, usual, now time.Duration) {
 	}
 }
 
+// Excuse takes a moment at which the proxy's own load would make any answer late, so that silence proves nothing.
+func (l *Links) Excuse(now time.Duration) {
+	if l.promptAt != 0 {
+		l.promptAt = now
+	}
+}
+
 // Slow reports whether no other region has answered promptly of late.
 func (l *Links) Slow(now time.Duration) bool { return l.promptAt != 0 && now-l.promptAt > slowAfter }

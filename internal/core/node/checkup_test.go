@@ -122,3 +122,18 @@ func TestOnlyABackloggedProxyAsksAYoungerNeighbourForRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAProxyWithAQueueDoesNotBlameItsLinks(t *testing.T) {
+	f := newFixture()
+	c := checkup{env: f.Env}
+	c.onPong(3, &wire.Pong{Stamp: f.Now})
+	for _, waits := range []bool{true, false} {
+		for range 40 {
+			c.queueFor(time.Millisecond, waits)
+			c.tick(false)
+		}
+		if unfit := c.record.Symptom() == fitness.SlowLinks; unfit == waits {
+			t.Errorf("requests wait: %t; unfit: %t", waits, unfit)
+		}
+	}
+}

@@ -63,6 +63,12 @@ func (r *request) seemsLost(now time.Duration) bool {
 	return w.Light(now) && age >= max(longestTrip, w.Slowest())
 }
 
+// mayBeQueued reports whether a full holder's answers show that its queue is long enough to explain a request's silence.
+func (r *request) mayBeQueued(now time.Duration) bool {
+	w := r.place.window
+	return w != nil && w.Full(now) && now-(r.resendAt-r.patience()) < w.Slowest()
+}
+
 // benignRetry reports whether the try under way is the first since a change of leader.
 func (r *request) benignRetry() bool {
 	return r.sends > 1 && r.misses == 1 && r.sends <= maxBenignRetries
@@ -124,19 +130,21 @@ func (t *tracker) resend() {
 	for _, r := range t.order {
 		switch now := t.env.Now; {
 		case now >= r.deadline || t.pending[r.id] == nil:
-		case r.leaderChanged && now >= r.resendAt:
-			t.windows.renew(&r.place)
-			t.retry(r)
-		case !r.leaderChanged && r.seemsLost(now), now >= r.resendAt && t.findPlace(r):
+		case r.leaderChanged:
+			if now >= r.resendAt && (r.sends == 1 || t.findPlace(r)) {
+				t.windows.renew(&r.place)
+				t.retry(r)
+			}
+		case (r.seemsLost(now) || now >= r.resendAt && !r.mayBeQueued(now)) && t.findPlace(r):
 			t.retry(r)
 		}
 	}
 }
 
-// findPlace reports whether a request may be retried for mere silence. One that has left by no window, such as a
-// listing's read, needs a place in one for that, since nothing else bounds how many there are.
+// findPlace reports whether a request may be retried. One that has left by no window, such as a read that was merged
+// with others, needs a place in one for that: a retry goes alone, and nothing else bounds how many there are.
 func (t *tracker) findPlace(r *request) bool {
-	if r.place.leftAt != 0 || len(r.keys) == 0 {
+	if r.place.leftAt != 0 || len(r.keys) == 0 || t.shares(r) {
 		return true
 	}
 	w := t.windows.choose(r.keys, object.Low)
@@ -145,6 +153,11 @@ func (t *tracker) findPlace(r *request) bool {
 	}
 	r.place = t.windows.enter(w, admission.Claim{Priority: object.Low})
 	return true
+}
+
+// shares reports whether the next try of a read would join a shared one, and so cost its holder nothing.
+func (t *tracker) shares(r *request) bool {
+	return r.mayShare && !r.detoured && t.router.RushedShelf(r.keys[0]) != 0
 }
 
 func (t *tracker) retry(r *request) {

@@ -235,3 +235,41 @@ func TestNewsOfAnotherShelfsLeaderHastensRetriesToo(t *testing.T) {
 		t.Errorf("it was sent again %d times", b.Resends)
 	}
 }
+
+func TestRequestsThatLeftByNoWindowAreRetriedOnlyThroughOne(t *testing.T) {
+	b := newBurst(0)
+	for range 1000 {
+		b.start(anyKey, time.Minute, func(*request) {}, nil)
+	}
+	b.Doubt()
+	if b.advance(inTransit); b.Resends != admission.FirstSize {
+		t.Errorf("%d were sent again", b.Resends)
+	}
+}
+
+func TestAQueueThatExplainsTheSilenceGetsNoRetries(t *testing.T) {
+	const queue = 3 * lostAfter / 2
+	b := newBurst(100)
+	b.advance(time.Second)
+	for _, r := range b.sent[:20] {
+		b.Hear(r.id, &wire.Answer{Waited: queue})
+	}
+	if b.advance(queue - time.Second); b.Resends != 0 {
+		t.Errorf("%d were sent again", b.Resends)
+	}
+	if b.advance(lostAfter); b.Resends != 80 {
+		t.Errorf("once the holder has fallen silent, %d were sent again", b.Resends)
+	}
+}
+
+func TestAFullHoldersSuccessorGetsNoMoreThanItDid(t *testing.T) {
+	b := newBurst(admission.FirstSize)
+	b.advance(time.Second)
+	b.Hear(b.sent[0].id, &wire.Answer{Waited: time.Second})
+	for _, r := range b.sent {
+		r.leaderChanged, r.resendAt = true, 0
+	}
+	if b.resend(); b.window.HasRoom() {
+		t.Error("the news made room")
+	}
+}

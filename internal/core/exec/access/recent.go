@@ -18,6 +18,9 @@ type RecentWrites struct {
 // saleWrites is a rate of writes that a shelf seldom has without a sale.
 const saleWrites = 2000
 
+// shortestSpan is about the time between two entries of a sale. Several may be applied at one instant.
+const shortestSpan = 20 * time.Millisecond
+
 type write struct {
 	key object.Key
 	at  time.Duration
@@ -38,9 +41,17 @@ func (s *Stats) Inherit(t *RecentWrites, held func(object.Key) bool, now time.Du
 	if int(t.rate.read(now)) >= s.Scale.Of(saleWrites) {
 		s.work, s.remote, s.rush.demand = t.rate, t.rate, t.rate
 	}
+	first, counts := last, map[object.Key]int{}
 	for _, w := range t.writes {
 		if last-w.at < rateMemory && now-w.at < 4*rateMemory && held(w.key) {
 			s.Call(w.key, s.region, 0, now)
+			first = min(first, w.at)
+			counts[w.key]++
 		}
+	}
+	// The busier the shelf, the less time the writes cover. Two of one object in that time may be chance.
+	span := max(last-first, shortestSpan)
+	for key, count := range counts {
+		s.Presume(key, float32(count-2)/float32(span.Seconds()), now)
 	}
 }

@@ -100,7 +100,7 @@ func (s *Stats) Worksets(now time.Duration) []Workset {
 }
 
 // anchors picks the objects of an operation that are busy, or nearly as busy as any, and
-// their companions.
+// their companions, and theirs.
 func (s *Stats) anchors(keys []object.Key, now time.Duration) (anchors []object.Key) {
 	var highest float32
 	for _, key := range keys {
@@ -109,8 +109,8 @@ func (s *Stats) anchors(keys []object.Key, now time.Duration) (anchors []object.
 	for _, key := range keys {
 		if rate := s.Rate(key, now); rate > 0 && rate >= min(highest/4, Busy) {
 			anchors = append(anchors, key)
-			if companion := s.uses[key].Companion(); s.uses[companion] != nil {
-				anchors = append(anchors, companion)
+			for u := s.uses[s.uses[key].Companion()]; u != nil && !slices.Contains(anchors, u.Key); u = s.uses[u.Companion()] {
+				anchors = append(anchors, u.Key)
 			}
 		}
 	}

@@ -62,6 +62,8 @@ type Stats struct {
 	work   meter
 	rush   rush
 	sample sample
+	// queuedAt is the latest of any object.
+	queuedAt time.Duration
 	// came has the users who have lately come for each object, and served those whose calls succeeded.
 	came, served heads
 	// busy lists the objects that were busy at or since the last review.
@@ -80,8 +82,8 @@ type Use struct {
 	Since time.Duration
 	// HeldAt is when its ties last kept it from migrating, or 0.
 	HeldAt time.Duration
-	// QueuedAt is when a request for it last came out of a backlog, or 0.
-	QueuedAt time.Duration
+	// queuedAt is when a request for it last came out of a backlog, or 0.
+	queuedAt time.Duration
 
 	// Origin and Region are where the last operation came from. The streaks count the
 	// operations in a row that came from there.
@@ -303,13 +305,29 @@ func (s *Stats) Region() atlas.RegionID { return s.region }
 // Of returns an object's record, or nil if it has none.
 func (s *Stats) Of(key object.Key) *Use { return s.uses[key] }
 
-// Queued sets the QueuedAt of some objects.
+// Queued records that a request for hot objects has come out of a backlog. Rates then show what the holder can do, and not
+// what it is asked, so the slower it is, the lighter its objects would seem. Those that are busy at all therefore count as hot.
 func (s *Stats) Queued(now time.Duration, keys ...object.Key) {
+	s.queuedAt = now
 	for _, key := range keys {
-		if u := s.uses[key]; u != nil {
-			u.QueuedAt = now
+		if u := s.uses[key]; u != nil && u.Rate(now) >= Busy {
+			u.queuedAt = now
+			s.Presume(key, 2*Hot, now)
 		}
 	}
+}
+
+// Backlogged reports whether requests for the shelf's hot objects have lately come out of a backlog.
+func (s *Stats) Backlogged(now time.Duration) bool { return lately(s.queuedAt, now) }
+
+// InBacklog is Backlogged for one object.
+func (s *Stats) InBacklog(key object.Key, now time.Duration) bool {
+	u := s.uses[key]
+	return u != nil && lately(u.queuedAt, now)
+}
+
+func lately(queuedAt, now time.Duration) bool {
+	return queuedAt != 0 && now-queuedAt < env.BackloggedFor
 }
 
 // BusyObjects lists the objects that were busy at or since the last review.
@@ -410,10 +428,11 @@ func (s *Stats) WantRate(key object.Key, now time.Duration) float32 {
 	return m.read(now)
 }
 
-// Contested reports whether other regions ask for an object more often than it can be lent.
+// Contested reports whether other regions ask for an object more often than it can be lent. Wants pass a
+// backlog and operations do not, so nothing is contested behind one.
 func (s *Stats) Contested(key object.Key, now time.Duration) bool {
 	u := s.uses[key]
-	return u != nil && s.WantRate(key, now) >= max(contestedFrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
+	return u != nil && !lately(u.queuedAt, now) && s.WantRate(key, now) >= max(contestedFrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
 }
 
 // Presume raises an object's rate to at least some value.

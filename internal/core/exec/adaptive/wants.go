@@ -26,7 +26,7 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 	want.TakerLoad = p.claim(r, p.ID, want.Route.Key)
 	want.TakerLoad.Seen = !chasedEnough(r)
 	hint := &r.ObjectHints[slices.Index(r.Op.Keys, want.Route.Key)]
-	want.Counted = hint.Counted || r.Route.Retry
+	want.Counted = hint.Counted
 	want.User = r.Op.UserCaller()
 	hint.Counted = true
 	return new(want)
@@ -105,7 +105,7 @@ func (p *policy) decline(want *wire.Want) bool {
 	}
 	o := p.Object(want.Route.Key)
 	here := p.Hint(o)
-	if !want.TakerLoad.Seen && !p.anchors(here, want) || o.Home == want.Taker || here.Rate < access.Busy || p.strayed(want) ||
+	if breaksTie(want, here) || o.Home == want.Taker || here.Rate < access.Busy || p.strayed(want) ||
 		Host([]wire.ObjectHint{here, want.TakerLoad}, p.Env.View, p.loadOf) == want.Taker {
 		return false
 	}
@@ -113,10 +113,11 @@ func (p *policy) decline(want *wire.Want) bool {
 	return true
 }
 
-// anchors reports whether an object stays even for an operation that has chased its objects enough. It is part of a sale,
-// and that operation has nothing busy. One such cart would otherwise drag the sale away, with thousands behind it.
-func (p *policy) anchors(here wire.ObjectHint, want *wire.Want) bool {
-	return p.Stats.Swamped && here.Rate >= access.Hot && want.TakerLoad.Rate < access.Busy
+// breaksTie reports whether a want is met however the sides compare: its operation has chased its objects enough, and the
+// holders of two busy ones may each be waiting for the other. A light side never declines, so it gets nothing that way, and a hot
+// object goes only to a heavier side. Behind a slow holder all operations chase, and each would drag a part of the sale elsewhere.
+func breaksTie(want *wire.Want, here wire.ObjectHint) bool {
+	return !want.TakerLoad.Seen && want.TakerLoad.Rate >= access.Busy && here.Rate < access.Hot
 }
 
 // strayed reports whether an object is wanted by the region of nearly all its users, to meet another busy one there.
@@ -130,8 +131,8 @@ func (p *policy) strayed(want *wire.Want) bool {
 // Declined sends the waiters to the object.
 func (p *policy) Declined(key object.Key, q *exec.Queue, hint wire.ObjectHint) {
 	for _, w := range slices.Clone(q.Waiters) {
-		if r := w.Request; chasedEnough(r) && hint.Rate >= access.Hot && p.claim(r, p.ID, key).Rate < access.Busy {
-			p.Queues.Dismiss(w) // it stops chasing there instead: see anchors
+		if r := w.Request; chasedEnough(r) {
+			p.Queues.Dismiss(w) // it stops chasing there instead: see breaksTie
 			exec.SetHost(r, hint.Place.Shelf)
 			p.sendWithObjects(r, hint.Place.Shelf)
 		}
