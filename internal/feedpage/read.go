@@ -397,7 +397,7 @@ func extended(c *changefeed.Cursor, a *atlas.Atlas) *changefeed.Cursor {
 	next.Shelves = make([]changefeed.Progress, max(len(c.Shelves), len(a.Shelves)))
 	copy(next.Shelves, c.Shelves)
 	next.Snapshot = nil
-	if c.InSnapshot() {
+	if InSnapshot(c) {
 		next.Snapshot = new(*c.Snapshot)
 	}
 	return &next

@@ -68,7 +68,7 @@ func pageOfSpans(t *testing.T, held [3]changefeed.Span, begin func(Reader) *Read
 }
 
 func TestAPageThatBeginsAtAFollowerEndsAtTheLeadersEnd(t *testing.T) {
-	page := pageOf(t, [3]uint64{5, 8, 6}, func(r Reader) *Read { return r.Read(changefeed.NewCursor(r.Feed, changefeed.Filter{})) })
+	page := pageOf(t, [3]uint64{5, 8, 6}, func(r Reader) *Read { return r.Read(NewCursor(r.Feed, changefeed.Filter{})) })
 	count := 0
 	for _, records := range page.Records {
 		_ = changefeed.Each(records, func(*changefeed.Record, []byte) bool { count++; return true })
@@ -87,7 +87,7 @@ func TestAFeedWithoutABirthReachesBackAsFarAsItsRecordsShow(t *testing.T) {
 }
 
 func TestAPageFromLeadersHasWhatOnlyADistantFollowerKeeps(t *testing.T) {
-	page := pageOfSpans(t, [3]changefeed.Span{{First: 5, End: 8}, {First: 5, End: 8}, {First: 0, End: 8}}, func(r Reader) *Read { return r.Read(changefeed.NewCursor(r.Feed, changefeed.Filter{})) })
+	page := pageOfSpans(t, [3]changefeed.Span{{First: 5, End: 8}, {First: 5, End: 8}, {First: 0, End: 8}}, func(r Reader) *Read { return r.Read(NewCursor(r.Feed, changefeed.Filter{})) })
 	if at := page.Cursor.Shelves[0].At.Next; at != 8 || !page.More || len(page.Unreached)+len(page.Gaps) > 0 {
 		t.Errorf("the page ends at %d, More is %v, %v are unreached, and the gaps are %v", at, page.More, page.Unreached, page.Gaps)
 	}

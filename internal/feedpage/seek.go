@@ -14,7 +14,7 @@ const datedBeforePast = shelf.SlowClocks + 2000
 
 // Seek begins a consumer's first page, which has no records. Its cursor is before the changes that are dated at or after some time.
 func (reader Reader) Seek(filter changefeed.Filter, since object.Millis) *Read {
-	r := reader.begin(changefeed.NewCursor(reader.Feed, filter))
+	r := reader.begin(NewCursor(reader.Feed, filter))
 	r.question.Kind, r.question.Since = changefeed.Positions, since
 	r.page.More = true
 	for i := range r.Atlas.Shelves {

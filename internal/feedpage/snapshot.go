@@ -43,7 +43,7 @@ func (r *Read) planSurvey() {
 		return
 	}
 	var ids []object.ShelfID
-	ids, r.page.Spoiled = backup.Shelves(r.Atlas, r.question.Cut)
+	ids, r.page.Spoiled = merge.Shelves(r.Atlas, r.question.Cut)
 	for _, id := range ids {
 		r.add(changefeed.Want{Shelf: id})
 	}
@@ -57,7 +57,7 @@ func (r *Read) endSurvey() error {
 	for _, t := range r.tasks {
 		survey := t.heard[0].Survey
 		if survey.Unsettled {
-			return fmt.Errorf("%w: shelf %d was in a failover", backup.ErrSpoiled, t.Shelf)
+			return fmt.Errorf("%w: shelf %d was in a failover", merge.ErrSpoiled, t.Shelf)
 		}
 		summary := backup.Summary{Shelf: t.Shelf, Heard: survey.Heard}
 		if !survey.Empty {
@@ -78,9 +78,9 @@ func (r *Read) endSurvey() error {
 			switch peer := r.Atlas.Shelf(l.Peer); {
 			case peer != nil && peer.Ended() && l.Outbox == 0:
 			case !surveyed[l.Peer] && l.Given+l.Taken > 0:
-				return fmt.Errorf("%w: shelf %d has just opened or ended", backup.ErrSpoiled, l.Peer)
+				return fmt.Errorf("%w: shelf %d has just opened or ended", merge.ErrSpoiled, l.Peer)
 			case l.Taken > given[in]:
-				return fmt.Errorf("%w: shelf %d was in a failover", backup.ErrSpoiled, l.Peer)
+				return fmt.Errorf("%w: shelf %d was in a failover", merge.ErrSpoiled, l.Peer)
 			case l.Given > taken[out]:
 				out.After = taken[out]
 				snapshot.Untaken = append(slices.Clip(snapshot.Untaken), out)
@@ -95,10 +95,10 @@ func (r *Read) endSurvey() error {
 }
 
 // SurveyHolds reports whether a survey that went by one atlas has had all the shelves of its cut. Only an atlas
-// that was the newest after the survey can tell: see backup.Shelves. Otherwise its page must be made again.
+// that was the newest after the survey can tell: see merge.Shelves. Otherwise its page must be made again.
 func SurveyHolds(used, newest *atlas.Atlas, cut atlas.Version) bool {
-	surveyed, _ := backup.Shelves(used, cut)
-	needed, err := backup.Shelves(newest, cut)
+	surveyed, _ := merge.Shelves(used, cut)
+	needed, err := merge.Shelves(newest, cut)
 	return err == nil && slices.Equal(surveyed, needed)
 }
 

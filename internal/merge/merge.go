@@ -51,7 +51,7 @@ func (w *Whole) Add(s *backup.Summary) {
 func (w *Whole) CheckMoment() error {
 	for _, id := range w.filled {
 		if w.heard[id] < w.parts {
-			return fmt.Errorf("%w: it may not be one moment, since %d of %d shelves went on before they had heard of shelf %d", backup.ErrSpoiled, w.parts-w.heard[id], w.parts, id)
+			return fmt.Errorf("%w: it may not be one moment, since %d of %d shelves went on before they had heard of shelf %d", ErrSpoiled, w.parts-w.heard[id], w.parts, id)
 		}
 	}
 	return nil

@@ -151,7 +151,7 @@ func (s *salvage) write(ctx context.Context, dest Store) (*Manifest, *Losses, er
 	losses.BlankBuckets = whole.BlankBuckets(a)
 	whole.Add(&backup.Summary{Highest: a.Restore.Floor, Used: a.Restore.Used})
 	// Any ID of the old cluster may have run on a lost disk, and left its effects on one that is here.
-	whole.Used.Epoch = atlas.RestoredEpoch(backup.Floor(whole.Highest))
+	whole.Used.Epoch = atlas.RestoredEpoch(merge.Floor(whole.Highest))
 	regions := slices.Concat(whole.Regions(), a.Restore.Regions)
 	for _, region := range a.Regions {
 		regions = append(regions, region.Name)

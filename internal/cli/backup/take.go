@@ -59,7 +59,7 @@ func Take(ctx context.Context, c *client.Client, dest Store, options TakeOptions
 		t := &taking{TakeOptions: options, cluster: c, id: rand.Text(), link: newWindow(backup.PageBytes, shelvesAtOnce*backup.PageBytes)}
 		manifest, err := t.take(ctx, dest)
 		c = t.cluster
-		if !errors.Is(err, backup.ErrSpoiled) || ctx.Err() != nil {
+		if !errors.Is(err, merge.ErrSpoiled) || ctx.Err() != nil {
 			return manifest, err
 		}
 		if cuts == maxCuts {
@@ -187,11 +187,11 @@ func tooOldFor(what string, version int) error {
 	return fmt.Errorf("%w: it runs at %v, and %s is of version %d", format.ErrTooOld, format.ThisBuild(), what, version)
 }
 
-// spoiled is backup.ErrSpoiled in other words.
+// spoiled is merge.ErrSpoiled in other words.
 type spoiled string
 
 func (s spoiled) Error() string { return string(s) }
-func (s spoiled) Unwrap() error { return backup.ErrSpoiled }
+func (s spoiled) Unwrap() error { return merge.ErrSpoiled }
 
 // renew ignores failures: if the cut expires, its parts go missing.
 func (t *taking) renew(ctx context.Context) {

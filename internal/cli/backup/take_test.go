@@ -16,6 +16,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/merge"
 )
 
 // scripted is a cluster in which shelf N has the one object kN, and shelf 1 all buckets.
@@ -97,7 +98,7 @@ func TestACutThatIsSpoiledOrHasExpiredIsTakenAgain(t *testing.T) {
 
 // No marker has heard of shelf 4.
 func TestACutThatMayNotBeOneMomentIsNoBackup(t *testing.T) {
-	if _, restarts, err := (&scripted{cuts: []client.Cut{cutOf(1, 4)}}).take(t, 0); !errors.Is(err, backup.ErrSpoiled) || restarts != maxCuts-1 {
+	if _, restarts, err := (&scripted{cuts: []client.Cut{cutOf(1, 4)}}).take(t, 0); !errors.Is(err, merge.ErrSpoiled) || restarts != maxCuts-1 {
 		t.Errorf("after %d restarts: %v", restarts, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 const (
@@ -65,7 +66,7 @@ type goal struct {
 
 // find asks the shelves' leaders for their ends, within the keys of some cursor. If it fails, the goal is never reached.
 func (g *goal) find(ctx context.Context, c *client.Client, feed, cursor string) {
-	own, err := changefeed.DecodeCursor(cursor)
+	own, err := feedpage.DecodeCursor(cursor)
 	if err != nil {
 		return
 	}
@@ -74,7 +75,7 @@ func (g *goal) find(ctx context.Context, c *client.Client, feed, cursor string) 
 		if err != nil || !page.CaughtUp { // a gap is followed by more pages, and any other error by none
 			continue
 		}
-		if end, err := changefeed.DecodeCursor(page.Cursor); err == nil {
+		if end, err := feedpage.DecodeCursor(page.Cursor); err == nil {
 			g.cursor.Store(end)
 			return
 		}
@@ -82,7 +83,7 @@ func (g *goal) find(ctx context.Context, c *client.Client, feed, cursor string) 
 }
 
 func (g *goal) reached(cursor string) bool {
-	own, err := changefeed.DecodeCursor(cursor)
+	own, err := feedpage.DecodeCursor(cursor)
 	return err == nil && g.cursor.Load() != nil && reaches(own, g.cursor.Load())
 }
 

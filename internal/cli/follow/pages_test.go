@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/feedpage"
 )
 
 // The feed always has more. Its leader is at record 300 when it is asked for its end, and its other keepers are far behind.
@@ -17,7 +18,7 @@ func TestCatchingUpEndsThoughWritesGoOn(t *testing.T) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var read client.FeedRead
 		_ = json.NewDecoder(r.Body).Decode(&read)
-		cursor, err := changefeed.DecodeCursor(read.Cursor)
+		cursor, err := feedpage.DecodeCursor(read.Cursor)
 		var page client.FeedPage
 		switch {
 		case err != nil:
@@ -28,7 +29,7 @@ func TestCatchingUpEndsThoughWritesGoOn(t *testing.T) {
 			cursor.Shelves[0].At.Next++
 			time.Sleep(5 * time.Millisecond)
 		}
-		page.Cursor = cursor.String()
+		page.Cursor = feedpage.CursorText(cursor)
 		_ = json.NewEncoder(w).Encode(page)
 	}))
 	defer proxy.Close()

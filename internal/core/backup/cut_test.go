@@ -39,7 +39,7 @@ func announce(s *story.Stage, id string, notice time.Duration) atlas.Version {
 // merge waits for the parts of a cut, and merges them whether or not they are of one moment.
 func merged(s *story.Stage, cut atlas.Version) (*merge.Whole, map[object.Key]string) {
 	s.T.Helper()
-	shelves, err := backup.Shelves(s.Atlas(), cut)
+	shelves, err := merge.Shelves(s.Atlas(), cut)
 	if err != nil {
 		s.T.Fatal(err)
 	}
@@ -389,7 +389,7 @@ func TestACutIsSpoiledByAShelfThatEndsOrIsBeingRecovered(t *testing.T) {
 		"recovering":     {atlas.Shelf{State: atlas.Lost, Stranded: true, Changed: cut - 1}, true},
 	} {
 		a := &atlas.Atlas{Shelves: []atlas.Shelf{{ID: 1, State: atlas.Retiring}, c.shelf}}
-		if ids, err := backup.Shelves(a, cut); errors.Is(err, backup.ErrSpoiled) != c.spoiled || !c.spoiled && !slices.Equal(ids, []object.ShelfID{1}) {
+		if ids, err := merge.Shelves(a, cut); errors.Is(err, merge.ErrSpoiled) != c.spoiled || !c.spoiled && !slices.Equal(ids, []object.ShelfID{1}) {
 			t.Errorf("%s: %v, %v", name, ids, err)
 		}
 	}

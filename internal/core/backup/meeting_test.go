@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/merge"
 	"github.com/halden-market/fletch/internal/sim/story"
 )
 
@@ -112,7 +112,7 @@ func TestOnlyAChangeOfTheSetupSpoilsACut(t *testing.T) {
 				t.Fatal(name, err)
 			}
 		}
-		if _, err := backup.Shelves(a, a.Cuts[0].Number); errors.Is(err, backup.ErrSpoiled) != c.spoils {
+		if _, err := merge.Shelves(a, a.Cuts[0].Number); errors.Is(err, merge.ErrSpoiled) != c.spoils {
 			t.Errorf("after %s: %v", name, err)
 		}
 	}

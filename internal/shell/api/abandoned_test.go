@@ -16,7 +16,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/feedpage"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
@@ -34,7 +33,7 @@ func (f quietFeed) Page(_ context.Context, r feeds.Request) (*feedpage.Page, fun
 	f.began <- true
 	<-r.Wanted.Done()
 	f.ended <- r.Wanted.Err()
-	return &feedpage.Page{Cursor: changefeed.NewCursor(r.Feed, r.Filter)}, func() {}, nil
+	return &feedpage.Page{Cursor: feedpage.NewCursor(r.Feed, r.Filter)}, func() {}, nil
 }
 
 func TestAWaitingReadOfAFeedEndsWithItsConnection(t *testing.T) {

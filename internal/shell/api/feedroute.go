@@ -107,7 +107,7 @@ func parseFeedRead(feed *atlas.Feed, spec *client.FeedRead) (r feeds.Request, _ 
 	case spec.FeedStart != client.FeedStart{}:
 		return r, problem.Invalid.Because("a cursor remembers from, prefix, key, share and shares, so give those only without one")
 	}
-	if r.Cursor, err = changefeed.ParseCursor(spec.Cursor, feed); err != nil {
+	if r.Cursor, err = feedpage.ParseCursor(spec.Cursor, feed); err != nil {
 		return r, problem.Invalid.Because("%v", err)
 	}
 	r.Filter, r.Snapshot = r.Cursor.Filter, r.Cursor.Snapshot != nil

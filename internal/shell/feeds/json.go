@@ -14,7 +14,7 @@ import (
 // EncodePage writes a client.FeedPage. Its changes are written by hand, since they are nearly all of it, and are JSON already.
 // It asks for room for the result, and a line's end, before it takes any. Without that it returns ErrBusy.
 func EncodePage(page *feedpage.Page, previousValues bool, findRoom func(bytes int) bool) ([]byte, error) {
-	head := client.FeedPage{Cursor: page.Cursor.String(), Snapshot: page.Snapshot, CaughtUp: !page.More && len(page.Unreached) == 0}
+	head := client.FeedPage{Cursor: feedpage.CursorText(page.Cursor), Snapshot: page.Snapshot, CaughtUp: !page.More && len(page.Unreached) == 0}
 	for _, gap := range page.Gaps {
 		head.Gaps = append(head.Gaps, client.FeedGap{Shelf: uint32(gap.Shelf), Reason: string(gap.Reason), Operations: gap.Operations})
 	}

@@ -74,7 +74,7 @@ func (s *Service) page(ctx context.Context, r Request) (*feedpage.Page, error) {
 		r.Bytes = glanceBytes // it gets no records
 		r.Since = feedpage.StartFor(r.Since, r.Clock-s.Date())
 		return s.makeInTurn(ctx, &r, s.reader(&r).Seek(r.Filter, r.Since))
-	case r.Cursor.InSnapshot():
+	case feedpage.InSnapshot(r.Cursor):
 		return s.snapshotPage(ctx, &r)
 	case r.Cursor.Snapshot != nil: // the consumer has kept the snapshot's last page
 		s.endCut(ctx, r.Cursor.Snapshot)
@@ -183,7 +183,7 @@ func (s *Service) announceCut(ctx context.Context, feed *atlas.Feed, filter chan
 			return nil, fmt.Errorf("there can be no snapshot while shelf %d is stranded", planned.ID)
 		}
 	}
-	cursor := changefeed.NewCursor(feed, filter)
+	cursor := feedpage.NewCursor(feed, filter)
 	cursor.Snapshot = &changefeed.Snapshot{ID: atlas.SnapshotCutID(rand.Text())}
 	return &feedpage.Page{Snapshot: true, More: true, Cursor: cursor}, s.keepCut(ctx, cursor.Snapshot)
 }

@@ -45,7 +45,7 @@ func (s *Service) largestPage(wanted context.Context, token string, wait time.Du
 	defer stop()
 	feed := &atlas.Feed{ID: 1}
 	_, release, err = s.Page(ctx, Request{
-		Feed: feed, Cursor: changefeed.NewCursor(feed, changefeed.Filter{}), Bytes: changefeed.MaxPageBytes, Wait: wait, Token: token, Wanted: wanted,
+		Feed: feed, Cursor: feedpage.NewCursor(feed, changefeed.Filter{}), Bytes: changefeed.MaxPageBytes, Wait: wait, Token: token, Wanted: wanted,
 	})
 	return release, err
 }
@@ -104,7 +104,7 @@ func TestAPageKeepsItsRoomUntilItIsReleased(t *testing.T) {
 }
 
 func TestAPageIsEncodedInTheRoomThatItWasGiven(t *testing.T) {
-	page := &feedpage.Page{Cursor: changefeed.NewCursor(&atlas.Feed{ID: 1}, changefeed.Filter{})}
+	page := &feedpage.Page{Cursor: feedpage.NewCursor(&atlas.Feed{ID: 1}, changefeed.Filter{})}
 	if _, err := EncodePage(page, true, func(int) bool { return false }); !errors.Is(err, ErrBusy) {
 		t.Errorf("without room: %v", err)
 	}

@@ -13,9 +13,9 @@ import (
 
 	"github.com/halden-market/fletch/client"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/backup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/merge"
 	"github.com/halden-market/fletch/internal/shell/api/operations"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 	"github.com/halden-market/fletch/internal/shell/jsonl"
@@ -63,7 +63,7 @@ func (s *Handlers) KeepCut(x *Request) *problem.Problem {
 func describeCut(a *atlas.Atlas, cut *atlas.Cut) client.Cut {
 	described := client.Cut{Number: uint64(cut.Number), At: time.UnixMilli(int64(cut.At)).UTC(), Shelves: []client.CutShelf{}}
 	described.ClusterVersion = int(a.Format.Required) // another proxy may be using it already
-	ids, err := backup.Shelves(a, cut.Number)
+	ids, err := merge.Shelves(a, cut.Number)
 	if err != nil {
 		described.Spoiled = err.Error()
 	}
@@ -169,7 +169,7 @@ func checkRestore(id string, spec *client.RestoreSpec) (*atlas.Restore, *atlas.S
 		return nil, nil, problem.Invalid.Because("keys may name up to %d regions, each of A-Z a-z 0-9 _ . : / -", MaxInherited)
 	case spec.HighestVersion > MaxVersion:
 		return nil, nil, problem.Invalid.Because("no version may be above %d", MaxVersion)
-	case object.Epoch(spec.UsedIDs.Epoch) > atlas.RestoredEpoch(backup.Floor(object.Version(spec.HighestVersion))):
+	case object.Epoch(spec.UsedIDs.Epoch) > atlas.RestoredEpoch(merge.Floor(object.Version(spec.HighestVersion))):
 		return nil, nil, problem.Invalid.Because("no cluster with these versions can have had epoch %d, and no operation ID could run after it", spec.UsedIDs.Epoch)
 	}
 	used := object.Dates{Through: object.Millis(spec.UsedIDs.Through), Epoch: object.Epoch(spec.UsedIDs.Epoch)}
@@ -178,7 +178,7 @@ func checkRestore(id string, spec *client.RestoreSpec) (*atlas.Restore, *atlas.S
 	}
 	regions := slices.Compact(slices.Sorted(slices.Values(spec.Regions)))
 	setup, p := CheckSetup(&spec.Setup)
-	floor := backup.OwnFloor(object.Version(spec.HighestVersion), rand.Uint32()) // that of the first request stays
+	floor := merge.OwnFloor(object.Version(spec.HighestVersion), rand.Uint32()) // that of the first request stays
 	return &atlas.Restore{ID: id, Floor: floor, Used: used, Regions: regions}, setup, p
 }
 

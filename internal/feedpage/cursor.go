@@ -1,4 +1,4 @@
-package changefeed
+package feedpage
 
 import (
 	"encoding/base64"
@@ -10,24 +10,27 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/changefeed"
 )
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // ErrOtherFeed refuses a cursor.
 var ErrOtherFeed = errors.New("the cursor is from another feed, or from an earlier one of this name")
 
 // NewCursor returns one that is before a feed's first change.
-func NewCursor(feed *atlas.Feed, filter Filter) *Cursor {
-	return &Cursor{Feed: feed.ID, Salt: feed.Salt, Filter: filter}
+func NewCursor(feed *atlas.Feed, filter changefeed.Filter) *changefeed.Cursor {
+	return &changefeed.Cursor{Feed: feed.ID, Salt: feed.Salt, Filter: filter}
 }
 
-// String is the cursor as a consumer has it: its encoding and a checksum, in base64.
-func (c *Cursor) String() string {
+// CursorText is the cursor as a consumer has it: its encoding and a checksum, in base64.
+func CursorText(c *changefeed.Cursor) string {
 	b, _ := c.MarshalMsg(nil) // it fails only for types that a cursor does not have
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)))
 }
 
 // ParseCursor checks one that a consumer has sent.
-func ParseCursor(text string, feed *atlas.Feed) (*Cursor, error) {
+func ParseCursor(text string, feed *atlas.Feed) (*changefeed.Cursor, error) {
 	c, err := DecodeCursor(text)
 	if err == nil && (c.Feed != feed.ID || c.Salt != feed.Salt) {
 		return nil, ErrOtherFeed
@@ -36,7 +39,7 @@ func ParseCursor(text string, feed *atlas.Feed) (*Cursor, error) {
 }
 
 // DecodeCursor takes one of any feed.
-func DecodeCursor(text string) (*Cursor, error) {
+func DecodeCursor(text string) (*changefeed.Cursor, error) {
 	errMangled := errors.New("that is not a cursor as a page has given it")
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(b) < crc32.Size {
@@ -47,7 +50,7 @@ func DecodeCursor(text string) (*Cursor, error) {
 	if _, err := msgp.Skip(b); err != nil || binary.BigEndian.Uint32(sum) != crc32.Checksum(b, castagnoli) {
 		return nil, errMangled
 	}
-	c := new(Cursor)
+	c := new(changefeed.Cursor)
 	if _, err := c.UnmarshalMsg(b); err != nil {
 		return nil, errMangled
 	}
@@ -55,6 +58,6 @@ func DecodeCursor(text string) (*Cursor, error) {
 }
 
 // InSnapshot reports whether the next page belongs to a snapshot.
-func (c *Cursor) InSnapshot() bool {
-	return c.Snapshot != nil && (!c.Snapshot.Surveyed || slices.ContainsFunc(c.Shelves, func(p Progress) bool { return p.Copying }))
+func InSnapshot(c *changefeed.Cursor) bool {
+	return c.Snapshot != nil && (!c.Snapshot.Surveyed || slices.ContainsFunc(c.Shelves, func(p changefeed.Progress) bool { return p.Copying }))
 }
