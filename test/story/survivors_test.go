@@ -49,11 +49,7 @@ func TestTheShelvesOfAFullClusterOutliveThreeProxiesThatDieInTurn(t *testing.T) 
 		s.Machine(name).Kill()
 		s.Advance(30 * time.Second)
 	}
-	for _, shelf := range s.Status("osaka-1").Shelves {
-		if len(shelf.Healthy) < 4 {
-			t.Errorf("shelf %d has only the voters %v", shelf.ID, shelf.Healthy)
-		}
-	}
+	expectVotersToSpare(s)
 }
 
 // Bugs 1710 and 2802. No proxy has room for one more replica, so the third death finds the shelf ready only if one has been added.
@@ -149,8 +145,23 @@ func percents(s *story.Stage) (full []int) {
 	return full
 }
 
+func expectVotersToSpare(s *story.Stage) {
+	for _, shelf := range s.Status("osaka-1").Shelves {
+		if len(shelf.Healthy) <= len(shelf.Voters)/2+1 {
+			s.T.Errorf("shelf %d has no voter to spare: %v of %v", shelf.ID, shelf.Healthy, shelf.Voters)
+		}
+	}
+}
+
 func waitsForRoom(s *story.Stage) bool {
 	return slices.ContainsFunc(s.Status("osaka-1").Shelves, func(shelf atlas.ShelfStatus) bool { return shelf.NoRoom })
+}
+
+// Bug 2803. On average the proxies are 57% full.
+func TestNoProxyRefusesWritesWhileTheAtlasVotersBesideItHaveRoom(t *testing.T) {
+	s, _ := fillAlike(t, 80)
+	s.Advance(10 * time.Second)
+	keepWriting(s, time.Second, 5<<10)
 }
 
 // Bug 2500.
@@ -201,11 +212,7 @@ func TestAThirdOfAFullClusterDiesInTurnAndNoCheckoutIsRefused(t *testing.T) {
 		s.Advance(2 * time.Second)
 		keepWriting(s, 30*time.Second, 100)
 	}
-	for _, shelf := range s.Status("osaka-1").Shelves {
-		if len(shelf.Healthy) <= len(shelf.Voters)/2+1 {
-			t.Errorf("shelf %d has no voter to spare: %v of %v", shelf.ID, shelf.Healthy, shelf.Voters)
-		}
-	}
+	expectVotersToSpare(s)
 	if !waitsForRoom(s) {
 		t.Error("the status does not say that room is lacking")
 	}

@@ -104,7 +104,6 @@ func TestALateParcelIsNotTakenAfterItsDoorHasTestified(t *testing.T) {
 	})
 }
 
-// The two runs of bug 2504 look the same once the partner's holder is dead too.
 func TestAShelfWaitsForAStrandedPartnerWhoseHolderHasDiedToo(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		p := makePartners(s)
@@ -117,6 +116,45 @@ func TestAShelfWaitsForAStrandedPartnerWhoseHolderHasDiedToo(t *testing.T) {
 		s.Advance(5 * time.Second)
 		s.Expect("seoul-3", p.bystander, "0")
 	})
+}
+
+// The two runs of bug 2504. In one the cart has gone to the partner and been written there, and in the other it has not.
+// No proxy that runs has heard of that, so whatever served the cart in the second run would be stale in the first.
+func TestNothingShowsWhatTwoDeadHoldersHavePassedBetweenThem(t *testing.T) {
+	for _, value := range []string{"1", "0"} {
+		t.Run("the cart is "+value, func(t *testing.T) {
+			story.Run(t, func(s *story.Stage) {
+				p := makePartners(s)
+				giver, partner := s.Shelf("osaka-2"), s.Shelf("osaka-3")
+				voters := votersOf(s, partner)
+				dying := []*sim.Machine{voters[0], voters[2], voters[4]}
+				s.Advance(time.Second)
+				endGiver := p.mute("osaka-2")
+				unheard := story.Intercept(s, func(l story.Sent[*replica.Message]) bool {
+					return l.Message.Group == replica.GroupID(partner) && !slices.Contains(dying, l.To)
+				})
+				if value == "1" {
+					s.Succeeded(s.Do("osaka-2", p.checkout()))
+				}
+				dying = append(dying, s.Machine("osaka-2"))
+				for _, m := range dying {
+					m.Kill()
+				}
+				endGiver()
+				unheard.End()
+				s.Advance(15 * time.Second)
+				if a := s.Atlas(); !a.Shelf(partner).Stranded || len(slices.DeleteFunc(votersOf(s, giver), (*sim.Machine).Running)) > 2 {
+					t.Fatal("the partner has a quorum, or the giver has none")
+				}
+				p.mustRefuse(p.cart)
+				p.mustRefuse(p.bystander)
+				restartAfter(s, 0, dying...)
+				s.Advance(10 * time.Second)
+				s.Expect("seoul-3", p.cart, value)
+				s.Expect("seoul-3", p.bystander, "0")
+			})
+		})
+	}
 }
 
 // loseATake leaves osaka-3 with a testimony of a take that never committed, and that a fence has since made void.

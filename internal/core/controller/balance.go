@@ -26,6 +26,7 @@ func (p voterPlanner) rebalance() {
 func (p voterPlanner) bestMove(from object.ProxyID, neighbours []object.ProxyID) (best *atlas.Shelf, taker object.ProxyID) {
 	l := p.layout
 	toBeat := p.room.cost(from, l.load[from], 0)
+	pressed := !p.room.bears(from, 0, planned) // to keep writes coming is worth more than an easier recovery
 	worthwhile := func(to object.ProxyID, size int) bool {
 		known := p.room.limited(to) || !p.room.limited(from) // one that has told no share only seems to be empty
 		return known && p.room.cost(to, l.load[to]+2, size) < p.room.cost(from, l.load[from], 0)
@@ -38,7 +39,8 @@ func (p voterPlanner) bestMove(from object.ProxyID, neighbours []object.ProxyID)
 		size := p.room.sizes[s.ID]
 		for _, to := range neighbours {
 			after := max(p.room.cost(from, l.load[from]-1, -size), p.room.cost(to, l.load[to]+1, size))
-			if after < toBeat && worthwhile(to, size) && !slices.Contains(s.Voters, to) && !p.room.lacks(to, s, planned) && !l.endangersAtlas(s.Voters, to) {
+			takes := !slices.Contains(s.Voters, to) && !p.room.lacks(to, s, planned) && (pressed || !l.endangersAtlas(s.Voters, to))
+			if after < toBeat && worthwhile(to, size) && takes {
 				best, taker, toBeat = s, to, after
 			}
 		}

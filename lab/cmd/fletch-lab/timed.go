@@ -39,6 +39,7 @@ func (f *timedFlags) add(set *pflag.FlagSet) {
 	set.IntVar(&f.run.watchers, "watchers", 0, "give each phase's first sale so many watchers")
 	// For what these switches gain and why they are off, see atlas.Pull, atlas.Settings and workload.Layout.
 	set.StringVar(&f.run.placement, "placement", "adaptive", "adaptive or pull")
+	set.IntVar(&f.run.settings.Replicas, "replicas", f.run.settings.Replicas, "voters per shelf")
 	f.run.shop.add(set)
 	set.Var(&f.config.Callers, "callers", callersUsage)
 	set.BoolVar(&f.run.direct, "direct", false, directUsage)
