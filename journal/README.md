@@ -113,6 +113,7 @@ These were written after the fact.
 | [one-confirmation](one-confirmation.md) | confirming a whole cluster's disks |
 | [deaths-close-together](deaths-close-together.md) | replacing a voter sooner |
 | [testimony](testimony.md) | failing over beside a stranded partner |
+| [a-sudden-tenth](a-sudden-tenth.md) | why a tenth of 400 proxies cannot die unnoticed |
 | [starting-sooner](starting-sooner.md) | loading many objects |
 | [room](room.md) | one cost and one limit for where replicas go |
 | [missed-voters](missed-voters.md) | replacing a dead voter in two seconds |

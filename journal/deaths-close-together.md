@@ -42,7 +42,7 @@ The timed simulator played seeds 101 to 120 with checked histories. It had **40 
 | `rolling-deploy` | 471 ms | 1.3 s | none |
 | `sudden-tenth` | unanswered | over 30 s | 3: seeds 106, 107 and 116 |
 
-Those three look like stranded shelves, but we did not trace them. **This says little of 400 proxies,** since a wave of `crash-waves` kills at most two of 40.
+In those three, [one kill took most of a shelf's voters](a-sudden-tenth.md). **This says little of 400 proxies,** since a wave of `crash-waves` kills at most two of 40.
 So we also counted, in 2,000 draws on the controller's layout for 400, how often one wave takes most of a shelf's voters:
 
 | | Five voters | Seven |
@@ -52,4 +52,5 @@ So we also counted, in 2,000 draws on the controller's layout for 400, how often
 
 No haste helps those. Such a shelf waits until its voters return, after 12 or 45 s, since the dead may have a write that nobody else has.
 
-The audit's `three-deaths` broke LIVE-4 in 3 runs of 12, on a full machine. One was [bug 2504](bugs/bug-2504-two-dead-holders.md). In two, a shelf had changed a voter since the scenario had looked, and so had lost three. We did not trace why it had.
+The audit's `three-deaths` broke LIVE-4 in 3 runs of 12, on a full machine. One was [bug 2504](bugs/bug-2504-two-dead-holders.md). In two, a shelf had changed a voter since the scenario had looked, and so had lost three. That is a young cluster on a busy machine: its first round trips are too long, and when they are corrected, another region is the nearest.
+Of three starved clusters, two moved the voters of three and of six shelves within 5 s of settling. Of three others, none did. The scenario now waits for steady voters.

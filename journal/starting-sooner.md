@@ -31,6 +31,17 @@ Nine real proxies on three cores of a busy machine, under a sale whose history w
 | All restart: the longest checkout | 48.1 s | 13.0 s |
 | The restore | 114 s | 89 s |
 
+On a quiet machine of 32 cores, in turn, with 2 million objects and checked histories:
+
+| Three runs each | 86c36ac3 | cc0da9d5 | Of before, by medians |
+|---|---|---|---|
+| One proxy is ready | 5.4, 5.4, 5.5 s | 0.9, 1.0, 1.0 s | 19% |
+| The cluster has settled again | 8.0, 8.7, 8.1 s | 3.4, 4.1, 3.5 s | 43% |
+| All are killed and restart: the longest checkout | 13.7, 11.6, 13.4 s | 7.0, 7.5, 7.4 s | **55%, where the goal was half** |
+| The restore | 38, 26, 28 s | 25, 29, 27 s | no change |
+
+Of those 7.4 s, about one is loading and five are the wait below. The rest is for two elections, the atlas's and then a shelf's, and for the client's next attempt.
+
 ## What is left
 After a whole restart, voters wait 5 s for [witnesses that they may never have heard of](bugs/bug-395-a-witness-that-joined-after-the-copies.md). That begins once the slowest has loaded.
 Counting it from each proxy's own start would hide it behind the loading, but would miss a witness that starts late. So it stays, and an empty cluster takes 6.5 s.

@@ -10,4 +10,6 @@ Found by: a test of recoveries with old disks and full memory, on real processes
 
 **A fix, which is not built.** The plan is made in order of name, so several successors could each log a range of it, and be published in one version.
 
+No two runs forbid that. But a plan's being whole, its being the only copy, its review and its merging into a later plan all assume one successor that has every name. Each would have to hold for a set of which any part may be lost.
+
 **Test.** `TestARecoveryPutsNoMoreOnAProxyThanItHasRoomFor`, an expected failure.

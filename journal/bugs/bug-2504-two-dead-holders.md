@@ -11,6 +11,9 @@ Found by: the fixing of [bug 1307](bug-1307-a-stranded-shelf-stops-a-neighbour.m
 > A: both die. B: just before, the giver sends an object, which is written at the neighbour and on the two other voters that die.
 > All that run have the same logs and memories in both, so whatever serves that object in A is stale in B.
 
-**Options.** That binds every design in which a parcel goes straight from holder to holder. Bug 1307 has the cost of committing each give first.
+`TestNothingShowsWhatTwoDeadHoldersHavePassedBetweenThem` plays both.
+
+**Options.** That binds every design in which the neighbour may confirm a write before the give has committed. Bug 1307 has the cost of committing each give first.
+Both commits could run side by side, with the answer waiting for both. That would cost about a hop within the region, but the neighbour would have to undo a committed take, and all that has run on it. It is not built.
 
 **Test.** `TestAShelfFailsOverThoughItsPartnerIsStrandedAndHasLostItsHolder` is expected to fail.

@@ -1,0 +1,35 @@
+# A sudden tenth
+
+## The problem
+`sudden-tenth` kills a random tenth of the proxies at one instant, for 45 s. The goal is no wait over 10 s. A shelf that loses three of its five voters misses that.
+
+## How likely that is
+A shelf loses a hypergeometric number of voters, wherever they are. So placement cannot change how many shelves are stranded on average, but only in how many runs.
+Each cell has the shelves in a run, and then the share of runs that strand any: under the controller's layout, and under copysets. `fletch-lab strand` drew 20,000 losses.
+
+| Voters | 40 proxies | 150 | 400 |
+|---|---|---|---|
+| five | 0.16; 12%, 3% | 1.08; 63%, 20% | 3.2; 95%, 49% |
+| seven | 0.02; 1%, 0.3% | 0.30; 21%, 4% | 0.98; 56%, 14% |
+| nine, by arithmetic | none | 0.08; at most 7%, 1% | 0.29; at most 25%, 3% |
+| five, of which any two may serve, by arithmetic | 0.002 | 0.05; at most 5%, 1% | 0.16; at most 15%, 3% |
+
+Every proxy holds a shelf, so 400 proxies need at least 80 sets of five voters. Copysets have just those, and still miss in every second run.
+
+## Seeds
+The timed simulator played seeds 101 to 120 on 40 proxies, as [before](deaths-close-together.md#twenty-seeds-of-four-bad-days). Seeds 106, 107 and 116 stranded a shelf, as about 2.3 should.
+In the other 17, the worst p99 of a phase was 898 ms, and the longest checkout 1.2 s. In 106, the shelf served by itself 2 s after its voters were started, and the backlog was gone a second later.
+
+## Why two voters cannot serve
+> A: three voters die. B: the other two are cut off for a moment, the three confirm a write to a client whose proxy is among the dead, and they die.
+
+All that run have the same logs and memories in both. So a shelf that goes on by itself without any two voters cannot also go on without any three.
+Starting one of the dead again does not help while the other two and that proxy are down, since [its disk may be a copy](bugs/bug-33-restart-after-a-lost-region.md#the-bounds).
+
+## Options
+| Option | Verdict |
+|---|---|
+| Copysets | Not built. They halve the runs that miss, and double the shelves in each. Every commit takes 4 ms more on 400 proxies, and 9 ms on 40 |
+| Seven voters | `--replicas 7`, for those who expect such a day. It is not the default, since it takes 40% more copies and messages, and still misses in over half of the runs on 400 |
+| Commit on four of five, so that any two have every write | Not built, and the only one that is near the goal at five copies. Two voters at home and two in the nearest region make four, so a commit is still one round trip. But two deaths would stop a shelf until the atlas had agreed on a smaller quorum, and today no failover needs the atlas |
+| Serve on two sure voters and one that has restarted, once every other proxy has answered as a witness | Not built. It would end the wait if just three die and only one returns. Here other proxies are dead too, and all return together |
