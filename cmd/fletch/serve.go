@@ -97,7 +97,6 @@ func (o *serveOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Var(memoryFlag{&o.Memory}, "memory", "the most memory to use, such as 4GiB (default: 75% of the machine's or the cgroup's)")
 	flags.IntVar(&o.Limits.Connections, "max-connections", 0, "the most client connections at once (default: 8192 for each GiB of --memory, up to 100000)")
 	addEraseWithinFlag(flags, &o.EraseWithin)
-	flags.BoolVar(&o.GuestCalls, "guest-calls", false, "experimental: while this proxy holds a very large sale, have calls come without their carts")
 	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&o.Tracing.Endpoint, "trace-endpoint", "", "the `URL` of an OpenTelemetry collector, for OTLP over HTTP (default: by OTEL_EXPORTER_OTLP_ENDPOINT, or no traces)")

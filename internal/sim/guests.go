@@ -14,17 +14,17 @@ import (
 // guestShare of the plans that can have guest calls get them.
 const guestShare = 0.25
 
-// DrawGuests adds guest calls to some plans. Like DrawFreezes it is no part of Draw.
+// DrawGuests adds a sale with guest calls to some plans. Like DrawFreezes it is no part of Draw.
 func (p *Plan) DrawGuests() {
 	if newRng(p.Seed, guestPlanStream).chance(guestShare) && p.Settings.Placement == atlas.Adaptive && p.Load.Padding < largestPadding && p.Load.Buyers+p.Load.Rush == 0 {
 		p.AddGuests()
 	}
 }
 
-// AddGuests turns guest calls on, and adds a sale that is large enough for them, under thresholds that are lowered for that.
+// AddGuests adds a sale that is large enough for guest calls, under thresholds that are lowered for that.
 func (p *Plan) AddGuests() {
 	d := newRng(p.Seed, guestStream)
-	p.GuestCalls, p.Settings.Placement = true, atlas.Adaptive
+	p.Settings.Placement = atlas.Adaptive
 	p.Thresholds.Rushes = true
 	p.Load.Guests = pick(d, 500, 800, 1200)
 	p.Load.Padding = min(p.Load.Padding, 200)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
@@ -39,14 +40,14 @@ type guestStory struct {
 const shopper = "frankfurt-1"
 
 func newGuestStory(t *testing.T) *guestStory {
-	s := beginGuestStory(t, true)
+	s := beginGuestStory(t, format.Newest)
 	s.Advance(3 * time.Second)
 	return s
 }
 
-func beginGuestStory(t *testing.T, guestCalls bool) *guestStory {
+func beginGuestStory(t *testing.T, version format.Version) *guestStory {
 	t.Parallel()
-	c, err := Start(Options{Seed: 1, Regions: 6, Proxies: 4, Settings: atlas.DefaultSettings(), Encode: true, GuestCalls: guestCalls, Thresholds: Thresholds{Rushes: true}})
+	c, err := Start(Options{Seed: 1, Regions: 6, Proxies: 4, Settings: atlas.DefaultSettings(), Encode: true, Build: format.Range{Oldest: format.Oldest, Newest: version}, Thresholds: Thresholds{Rushes: true}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -178,10 +179,10 @@ func TestAGuestRunsOnceWhileItsCartStaysAtHome(t *testing.T) {
 }
 
 func TestCallsVisitAShelfThatInvitesNoGuests(t *testing.T) {
-	for _, switchedOn := range []bool{false, true} {
-		t.Run(fmt.Sprint("switched on: ", switchedOn), func(t *testing.T) {
-			s := beginGuestStory(t, switchedOn)
-			s.calm = switchedOn
+	for why, version := range map[string]format.Version{"it is calm": format.Newest, "the cluster has yet to be upgraded": wire.GuestsSince - 1} {
+		t.Run(why, func(t *testing.T) {
+			s := beginGuestStory(t, version)
+			s.calm = version == format.Newest
 			s.Advance(3 * time.Second)
 			s.succeeds(s.submit(shopper, s.buy("")))
 			s.require(s.state(s.home).GuestLane(s.host).Lent == 0, "the call has been a guest")

@@ -164,7 +164,7 @@ func (x venue) Hosted(g *wire.Guest, effects *object.Effects, home object.ShelfI
 // they are invited only once the shelf is swamped, and then until its load has halved.
 func (s *Shelf) invitesGuests() bool {
 	switch {
-	case !s.Env.HostsGuests || s.Env.View.Format.InUse < wire.GuestsSince || !s.host.Open():
+	case s.Env.View.Format.InUse < wire.GuestsSince || !s.host.Open():
 		s.inviting = false
 	case s.asked(SwampedFrom):
 		s.inviting = true

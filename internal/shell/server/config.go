@@ -47,10 +47,6 @@ type Config struct {
 	Tracing tracing.Config
 	// EraseWithin is how long a deleted value may stay on the disk. 0 means erasure.DefaultWithin.
 	EraseWithin time.Duration
-	// GuestCalls has calls come as guests while this proxy holds a swamped shelf. See package guest.
-	// One event then takes about 1.5 times the writes. It is off because it is new, and has had few hours of faults.
-	// Turn it on for a sale that one holder cannot carry otherwise, after a rehearsal. See journal/guest-calls.md.
-	GuestCalls bool
 
 	// Emulate adds the delays of package world, unless NoDelays, and serves Switches.
 	Emulate, NoDelays bool

@@ -78,7 +78,6 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 				timed.run.regions = cmp.Or(c.regions, 40)
 				timed.run.proxies = cmp.Or(c.proxies, 10)
 				timed.config.Threads = c.workers
-				timed.config.GuestCalls = c.guests == "on"
 				if cmd.Flags().Changed("seed") {
 					timed.run.adjust.Seed = c.first
 				}
@@ -106,7 +105,7 @@ otherwise. Work then takes time, and the report is the same as that of run.`,
 	flags.IntVar(&c.backups, "backups", 0, "backups to take, instead of what the seed draws")
 	flags.BoolVar(&c.upgrade, "upgrade", false, "upgrade the cluster during the faults")
 	flags.StringVar(&c.thresholds, "thresholds", "", "the core's thresholds of load, instead of what the seed draws: low or production")
-	flags.StringVar(&c.guests, "guests", "", "guest calls, on or off. A seed that has them gets a sale for them, and a quarter draw that")
+	flags.StringVar(&c.guests, "guests", "", "a sale that is large enough for guest calls, on or off, instead of what the seed draws")
 	flags.CountVarP(&c.verbosity, "verbose", "v", "trace faults, clients and logs; twice, messages too; three times, also Raft's")
 	flags.DurationVar(&c.since, "since", 0, "trace messages only from this simulated time on")
 	flags.SortFlags = false
