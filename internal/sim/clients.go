@@ -95,8 +95,7 @@ func (cs *clients) rush(begin time.Duration) {
 	}
 }
 
-// flood sends more operations on one key at once than a round takes on. Most are calls, which
-// the holder's helper runs ahead, and the others spoil its guesses.
+// flood sends more operations on one key at once than a round takes on. Most are calls.
 func (cs *clients) flood() {
 	for sent := 0; sent < 500; {
 		if op := cs.operation(cs.keys[1]); op.Call != nil || cs.rng.chance(0.03) {

@@ -23,7 +23,7 @@ func (w *workers) Start(count int, work func(procedure.Clock)) {
 		used += processor.charge(inProcedures, clockReadingCost)
 		return used
 	})
-	w.doneAt = max(w.doneAt, processor.loop+helperWake) + used/time.Duration(count)
+	w.doneAt = max(w.doneAt, processor.loop+workerWake) + used/time.Duration(count)
 }
 
 // join has the core wait for what is left of the round's batches. Most of its own work for a call is charged with the entry, so this comes last.

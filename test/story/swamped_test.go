@@ -19,7 +19,7 @@ def expire(objects, args, ctx):
     objects[1].value += 1
 `
 
-// swamped is a block whose holder has many operations on it. They are transactions, so no helper runs them.
+// swamped is a block whose holder has many operations on it.
 type swamped struct {
 	*story.Stage
 	block, cart object.Key
@@ -56,14 +56,11 @@ func expiries(l story.Sent[*wire.OpRequest]) bool {
 	return l.To.Name == venue && l.Message.Op.RunsFollowUp()
 }
 
-func TestASwampedHoldersHelperRunsAnExpiry(t *testing.T) {
+func TestASwampedHolderRunsAnExpiry(t *testing.T) {
 	runSwamped(t, func(s *swamped) {
 		s.hold()
 		s.Advance(2 * time.Second)
 		s.Expect(shopper, s.block, "1")
-		if helped := s.Machine(venue).Core().Stats().Speculated; helped != 1 {
-			t.Errorf("the helper has run %d calls", helped)
-		}
 	})
 }
 
@@ -159,7 +156,7 @@ func TestACopyWaitsAtHomeForACartThatVisitsASale(t *testing.T) {
 	})
 }
 
-func TestASwampedHoldersHelperRunsACallWhoseCartCameLate(t *testing.T) {
+func TestACallWhoseCartCameLateSharesARoundWithANewOne(t *testing.T) {
 	runSwamped(t, func(s *swamped) {
 		other := s.Create(shopper)
 		parcels := story.Intercept(s.Stage, func(l story.Sent[*wire.Parcel]) bool { return l.To.Name == venue })
@@ -177,8 +174,8 @@ func TestASwampedHoldersHelperRunsACallWhoseCartCameLate(t *testing.T) {
 		s.Machine(venue).Resume()
 		s.Advance(time.Second)
 		s.Expect(shopper, s.block, "2")
-		if helped := s.Machine(venue).Core().Stats().Speculated; helped != 2 || !late.Answered {
-			t.Errorf("the helper has run %d calls; answered: %t", helped, late.Answered)
+		if !late.Answered {
+			t.Error("the call whose cart came late has no answer")
 		}
 	})
 }

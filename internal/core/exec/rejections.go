@@ -236,7 +236,8 @@ func (x *rejections) reject(call *doomedCall) (ended bool) {
 	x.Node.Called(r.Op.Call, object.Rejected, "")
 	x.followUps.Store(r.Op, &effects.Outcome)
 	x.Leader.Union(slices.DeleteFunc(slices.Clone(r.Op.Keys), x.Lacks))
-	x.receipts.record(operationOf(r, effects.Ends), receiptID(r.Op), &effects.Outcome, 0)
+	op := operationOf(r, effects.Ends)
+	x.receipts.record(op, receiptID(r.Op), &effects.Outcome, op.ReceiptFingerprint())
 	answer := x.answer(r, effects.Outcome)
 	answer.Gather = x.Env.Now - call.since
 	x.reply(r, answer)

@@ -43,7 +43,7 @@ func (s *Shelf) rush() *wire.Rush {
 	return s.lastRush
 }
 
-// Swamped reports whether the shelf is in a rush with so many operations that their procedures should leave the core's thread.
+// Swamped reports whether the shelf is in a rush with so many operations that its holder should do little else.
 func (x *Executor) Swamped() bool { return x.shelf.rushesWith(SwampedFrom) }
 
 // NearlySwamped stays true through the dip of a failover.

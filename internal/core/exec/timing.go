@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -42,7 +41,6 @@ type timing struct {
 	asking []*Waiter // in the order of their stamps
 	due    []dueCall // have had their answer, and wait for room in a round
 	last   lastTime
-	early  earlyStamps
 }
 
 // lastTime is the shelf's time by the voters' latest answers, worked out once in a round.
@@ -93,7 +91,7 @@ func (x *runner) timeFor(r *wire.OpRequest, w *Waiter) (wall object.Millis, chec
 		return wall, true
 	}
 	if w == nil {
-		return x.Leader.WallSince(cmp.Or(x.timing.early[r.Op], math.MaxInt64)) // only a shelf's sole voter needs no answer
+		return x.Leader.WallSince(math.MaxInt64) // only a shelf's sole voter needs no answer
 	}
 	x.askTime(w)
 	return x.Leader.WallSince(w.timeStamp)
@@ -144,7 +142,7 @@ func (x *Executor) runTimed() {
 		switch {
 		case !x.queues.has(w) || !x.runner.awaitsTime(r):
 			w.timing = false
-		case !x.scheduler.HasRoomFor(r.Op.Caller) || x.scheduler.Speculation.SpoiledBy(r.Op):
+		case !x.scheduler.HasRoomFor(r.Op.Caller):
 			left = append(left, call)
 		default:
 			w.timing = false

@@ -11,7 +11,7 @@ type Guard interface {
 	// Delays reports whether a follow-up must wait, since this proxy has died in its runs for no known reason.
 	Delays(id object.OpID, chance uint64) bool
 	// Enter comes before a run. It refuses a follow-up that has killed this proxy too often. Otherwise Leave follows the run.
-	// The core and its helper both call it, and it lets one run in at a time.
+	// The core and its workers all call it, and it lets one run in at a time.
 	Enter(id object.OpID, chance uint64) (allowed bool)
 	Leave()
 }

@@ -62,6 +62,9 @@ type Result struct {
 	Cost          procedure.Cost
 }
 
+// HasWorkers reports whether a batch can run anywhere but on the core's thread.
+func (s *Scheduler) HasWorkers() bool { return s.Workers != nil && s.Workers.Spare() > 0 }
+
 // NewBatch returns an empty batch. Accepts may be nil. It decides whether a call's effects are kept, and
 // must be a pure function, since it is called on any processor.
 func (s *Scheduler) NewBatch(accepts func(*Call, *object.Effects) bool) *Batch {

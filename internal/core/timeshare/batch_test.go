@@ -27,6 +27,14 @@ def dawdle(objects, n):
     objects[0].value = len("x" * 600000)
 `
 
+func compile(t *testing.T, source string) *procedure.Module {
+	module, err := procedure.Compile("m", source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return module
+}
+
 // goroutines are real workers. Their clock passes a microsecond at each reading.
 type goroutines struct {
 	spare   int
@@ -50,7 +58,7 @@ func (w *goroutines) Start(count int, work func(procedure.Clock)) {
 }
 
 func batchOn(w Workers, accepts func(*Call, *object.Effects) bool) *Batch {
-	s := New(nil, nil)
+	s := New(nil)
 	s.Workers = w
 	return s.NewBatch(accepts)
 }

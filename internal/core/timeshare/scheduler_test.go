@@ -29,7 +29,7 @@ func newHolder(t *testing.T) *holder {
 	h.Scheduler = New(func() time.Duration {
 		h.cpu += h.lap
 		return h.cpu
-	}, nil)
+	})
 	return h
 }
 

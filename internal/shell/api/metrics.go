@@ -140,8 +140,6 @@ func (c coreCollector) Collect(out chan<- prometheus.Metric) {
 	counter(MetricMigrations, stats.Migrations, "Objects moved to the region that uses them most.")
 	counter(MetricRuns, stats.Runs, "Operations run here.")
 	counter(MetricResends, stats.Resends, "Requests that this proxy had to send again.")
-	counter("fletch_speculated_calls_total", stats.Speculated, "Calls that another processor had run ahead, during a backlog.")
-	counter("fletch_speculation_misses_total", stats.Misguessed, "Times that the calls which had been run ahead were of no use.")
 	counter("fletch_deferred_calls_total", stats.Deferred, "Costly calls that had to wait for their turn here.")
 	counter("fletch_abandoned_operations_total", stats.Abandoned, "Operations given up because one holder after another failed while it had them.")
 	counter("fletch_follow_up_calls_total", stats.FollowUpsDone.Ran, "Scheduled calls that were started here and ran.")

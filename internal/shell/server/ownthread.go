@@ -2,7 +2,7 @@ package server
 
 import "runtime"
 
-// ownThreadFrom is the processors that leave one to the helper and one to the sockets, when the loop keeps its own.
+// ownThreadFrom is the processors that leave one to a worker and one to the sockets, when the loop keeps its own.
 const ownThreadFrom = 3
 
 // ownThread keeps the loop's goroutine on one thread, which the kernel then tends to leave on one core.

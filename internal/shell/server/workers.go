@@ -73,3 +73,8 @@ func (w *worker) run(first bool) {
 		}
 	}
 }
+
+var started = time.Now()
+
+// elapsed runs on while a call waits for a processor. One that seems costly for that is left to the core.
+func elapsed() time.Duration { return time.Since(started) }

@@ -1,7 +1,6 @@
 package story_test
 
 import (
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -19,8 +18,8 @@ def add(objects, args):
     objects[0].value += 1
 `
 
-// A holder with a backlog has its calls run ahead, and one that is costly is stopped there. That is not its outcome.
-func TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns(t *testing.T) {
+// A costly call in a backlog is stopped at its first try. That is not its outcome.
+func TestACostlyCallThatIsStoppedInABacklogStillRuns(t *testing.T) {
 	t.Parallel()
 	c, err := sim.Start(sim.Options{Regions: 3, Proxies: 10, Effort: 500 * time.Microsecond})
 	if err != nil {
@@ -30,13 +29,7 @@ func TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns(t *testing.T) {
 	s.Deploy("osaka-1", "slowly", countSlowlySource)
 	const each = 400
 	origins := s.Machines() // one origin's window would allow no backlog
-	var ranAhead uint64
-	// Not every proxy has a second processor, and few bursts make a backlog. So they go on until one has.
-	holders := slices.Concat(s.In("osaka"), slices.Repeat(origins, 4))
-	for n, holder := range holders {
-		if n >= len(s.In("osaka")) && ranAhead > 0 {
-			break
-		}
+	for _, holder := range s.In("osaka") {
 		key := s.Create(holder.Name)
 		for _, origin := range origins {
 			s.Expect(origin.Name, key, "0")
@@ -55,9 +48,5 @@ func TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns(t *testing.T) {
 		held.Deliver(s) // all at once
 		s.Finish(calls...)
 		s.Expect(holder.Name, key, strconv.Itoa(each))
-		ranAhead += holder.Core().Stats().Speculated
-	}
-	if ranAhead == 0 {
-		t.Error("no call was run ahead")
 	}
 }
