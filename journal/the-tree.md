@@ -49,7 +49,7 @@ A real holder on an EPYC machine took 105 µs in all before: a third in the proc
 ## Visits queue at the hub
 Entries and packets were batched already. Parcels were not: each visit had its own, and so a commit at its origin, and at the holder a take, a give, two confirmations and a record that forgets it.
 One proxy in 300 has too few visits to share anything, so they must meet, and that needs custody of the carts. We had taken that for a large change. It needs no new rule: a cart goes to the hub's shelf
-by express, without a commit, and the hub's shelf lends it ([visits.go](../internal/core/exec/adaptive/visits.go)).
+by express, without a commit, and the hub's shelf lends it. [Guest calls](guest-calls.md) have since replaced this.
 
 | The sale, at `--slowdown .65` | Before | After |
 |---|---|---|

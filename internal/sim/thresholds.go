@@ -113,7 +113,7 @@ func (cs *clients) burst() {
 }
 
 // checkouts makes one key hot for a few seconds, with operations that each bring a quiet object of their
-// own. They come in clumps from one region, at one proxy or at several, and so can share parcels.
+// own. They come in clumps from one region, at one proxy or at several.
 func (cs *clients) checkouts(length time.Duration) {
 	const cartsPerRegion, longestClump = 12, 8
 	carts := map[string][]object.Key{}

@@ -8,9 +8,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 func TestAboutAThirdOfTheSeedsLowerTheThresholds(t *testing.T) {
@@ -25,30 +22,17 @@ func TestAboutAThirdOfTheSeedsLowerTheThresholds(t *testing.T) {
 	}
 }
 
-func TestSharedParcelsCostOnlyTime(t *testing.T) {
+func TestCheckoutsInClumpsSurviveFaults(t *testing.T) {
 	t.Parallel()
-	shared := 0
-	count := func(_ object.ShelfID, entry shelf.Entry) {
-		for _, change := range entry {
-			// A checkout has one object to lend, so two are those of two checkouts.
-			if give := change.Give; give != nil && len(give.Objects) > 1 && give.Objects[0].Home != 0 && give.Objects[1].Home != 0 {
-				shared++
-			}
-		}
-	}
 	for seed := range uint64(4) {
 		plan := Plan{
-			Options: Options{Seed: seed, Regions: 6, Proxies: 2, Thresholds: Thresholds{Power: 0.45, Share: 1}, OnCommit: count},
+			Options: Options{Seed: seed, Regions: 6, Proxies: 2, Thresholds: Thresholds{Power: 0.45, Share: 1}},
 			Load:    Load{Keys: 2, Checkouts: 600, Twins: 0.3},
 			Length:  5 * time.Second, Faults: []Fault{"crash", "step-aside", "noise"}, Gap: 2 * time.Second, Longest: time.Second,
 		}
 		if result := Run(plan); result.Err != nil {
 			t.Errorf("seed %d: %v", seed, result.Err)
 		}
-	}
-	t.Logf("%d parcels were shared", shared)
-	if shared == 0 {
-		t.Error("some should have been")
 	}
 }
 

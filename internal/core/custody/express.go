@@ -85,11 +85,6 @@ func doorOf(s *shelf.State, lane shelf.Lane) shelf.Door {
 	return shelf.Door{}
 }
 
-// CanExpress reports whether an object would go to a shelf by express. If they are not partners yet, it arranges that.
-func (g *giver) CanExpress(to object.ShelfID, key object.Key) bool {
-	return g.partnered(to) && g.pipeline.fitForExpress(key)
-}
-
 // dropIdlePartners ends the partnerships that are not worth their risk. Every give to the
 // partner is earlier in the log, so a leader that sees the end has nothing to ask it.
 func (g *giver) dropIdlePartners() {

@@ -146,7 +146,7 @@ func TestAPartnershipBeginsOnlyWithAGiveToAShelfThatAnswers(t *testing.T) {
 	r.env.Now += 2 * stalledAfter
 	r.dropIdlePartners()
 	r.commitAll()
-	if r.CanExpress(near, keyB) || r.Draft.HasPartner(near) {
+	if r.partnered(near) || r.Draft.HasPartner(near) {
 		t.Error("a silent shelf is a partner again")
 	}
 }

@@ -34,16 +34,11 @@ type Placement interface {
 // executor calls it, and it acts through the Shelf that it was made with.
 type Policy interface {
 	// Place deals with a request that has arrived and could not finish at once. It either
-	// sends the request elsewhere, now or shortly, or returns true to have it wait here for its objects.
+	// sends the request elsewhere, or returns true to have it wait here for its objects.
 	Place(r *wire.OpRequest, found Found) (wait bool)
 	// Recheck is called for every waiter on every tick. It returns false if it has sent the
 	// request elsewhere.
 	Recheck(w *Waiter) (wait bool)
-
-	// Release sends on the requests that Place has held back, if their time has come, and reports whether there were any.
-	Release() bool
-	// Wake is when Release will next have some, if it will.
-	Wake() (at time.Duration, needed bool)
 
 	// Ask completes the want for an object that waiters here lack, or returns nil to send none yet.
 	Ask(want wire.Want, q *Queue) *wire.Want

@@ -75,7 +75,9 @@ func BenchmarkCommitOfVisits(b *testing.B) {
 			other[i]++
 		}
 		began := time.Now()
-		s.ApplyAll(entry)
+		for i := range entry {
+			s.Apply(&entry[i])
+		}
 		took += time.Since(began)
 	}
 	b.ReportMetric(float64(took)/float64(b.N*parcels*carts), "ns/visit")

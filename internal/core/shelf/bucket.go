@@ -1,8 +1,6 @@
 package shelf
 
 import (
-	"slices"
-
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
 )
@@ -70,12 +68,9 @@ func (s *State) updateDirectory(arrows []object.Arrow) {
 }
 
 func (s *State) dropForwards(arrows []object.Arrow) {
-	for part := range slices.Chunk(arrows, PrefetchAtOnce) {
-		s.PrefetchForwards(len(part), func(i int) object.Key { return part[i].Key })
-		for _, a := range part {
-			if s.Forwards.Get(a.Key) == a.Place {
-				s.Forwards.delete(a.Key)
-			}
+	for _, a := range arrows {
+		if s.Forwards.Get(a.Key) == a.Place {
+			s.Forwards.delete(a.Key)
 		}
 	}
 }

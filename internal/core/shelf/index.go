@@ -57,19 +57,6 @@ func (x *index) candidates(hash keyHash) func(yield func(int32) bool) {
 	}
 }
 
-// home is the cell at which a search for a hash begins.
-func (x *index) home(hash keyHash) cell { return x.cells[int(hash)&(len(x.cells)-1)] }
-
-// first is the first cell of either kind with a hash, or an empty one.
-func (x *index) first(hash keyHash) cell {
-	mask := len(x.cells) - 1
-	i := int(hash) & mask
-	for x.cells[i].hash != 0 && x.cells[i].hash&^(ofObject|ofForward) != hash {
-		i = (i + 1) & mask
-	}
-	return x.cells[i]
-}
-
 // seek returns the first cell like one, from a hash's home on. There must be one.
 func (x *index) seek(hash keyHash, like cell) int {
 	mask := len(x.cells) - 1

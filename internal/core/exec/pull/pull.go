@@ -87,8 +87,6 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 
 // No request is held back, no want is declined, no waiter follows an object, and an object rests where it was last used.
 
-func (*policy) Release() bool                                     { return false }
-func (*policy) Wake() (time.Duration, bool)                       { return 0, false }
 func (*policy) Declined(object.Key, *exec.Queue, wire.ObjectHint) {}
 func (*policy) Missing(object.Key, *exec.Queue)                   {}
 func (*policy) Withdraw(wire.Want)                                {}
