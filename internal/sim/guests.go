@@ -95,6 +95,10 @@ func (s *guestSale) shop(region string) {
 	case n < 17 && s.Needs > 0:
 		s.knownKeys.sent(&object.Operation{Keys: keys, Writes: uint8(len(keys))})
 		s.sendAt(s.call("find", search{Writes: 1, Hops: []hop{{Among: keys, Count: 1, Write: true}}}, []object.Key{pick(d, s.carts[region]...)}, 1), m)
+	case n >= 85 && s.Needs > 0: // its second hop follows from the stock, and so is seldom the same twice
+		s.knownKeys.sent(&object.Operation{Keys: keys, Writes: uint8(len(keys))})
+		hops := []hop{{Among: s.stock, Count: 1, Write: d.chance(0.8)}, {Among: keys, Count: 1, Write: true}}
+		sent = s.sendAt(s.call("find", search{Writes: 1, Hops: hops[:pick(d, 1, 1, 1, 2)], Timed: d.chance(0.3)}, keys[:1], 1), m)
 	case n < 40 && s.FollowUps > 0:
 		sent = s.sendAt(s.hold(keys), m)
 	default:

@@ -27,6 +27,16 @@ def buy(objects, args, ctx):
 def look(objects, key, ctx):
     objects[0].value += 1
     return ctx.need(read = [key])[0].value
+
+def take(objects, args, ctx):
+    if args.get("in"):
+        ctx.later(args.pop("in"), "till.take", write = [objects[0].key], args = args)
+        return
+    block = ctx.need(write = [args["block"]])[0]
+    if block.value >= args["most"]:
+        block = ctx.need(write = [args["else"]])[0]
+    objects[0].value += 1
+    block.value += 1
 `
 
 // guestStory has a block on the shelf of osaka-1, which its readers keep swamped, and a cart on that of frankfurt-1.
@@ -301,6 +311,37 @@ func TestOnlyTwoLeadersOfAHostAreSentAPartysCalls(t *testing.T) {
 	s.await("the party", func() bool { return len(sentTo) > 0 })
 	s.await("its recall", func() bool { return len(s.state(s.home).GuestLane(s.host).Out) == 0 })
 	s.require(len(sentTo) == 2, "it has killed %d proxies", len(sentTo))
+}
+
+func (s *guestStory) take(args string) *object.Operation {
+	return s.Call("till", "take", []object.Key{s.cart}, nil, fmt.Appendf(nil, `{"block": %q, %s}`, s.block, args))
+}
+
+func TestACallThatHasFoundItsBlockGoesAsAGuest(t *testing.T) {
+	for name, args := range map[string]string{"a client's": `"most": 9`, "a timer": `"most": 9, "in": 0.2`} {
+		t.Run(name, func(t *testing.T) {
+			s := newGuestStory(t)
+			op := s.take(args)
+			first := s.Do(shopper, op).Outcome
+			s.Advance(2 * time.Second)
+			again := s.Do("virginia-1", op).Outcome
+			s.require(s.GuestsRun() == 1, "%d guests have run", s.GuestsRun())
+			s.require(first.Status == object.Succeeded && brief(again) == brief(first), "it has got %s, and its retry %s", brief(first), brief(again))
+			s.expectBoth("1")
+			s.end()
+		})
+	}
+}
+
+func TestAGuestThatFindsOtherKeysThanItBroughtIsDeclined(t *testing.T) {
+	s := newGuestStory(t)
+	other, _ := s.create("other", "osaka-1")
+	s.succeeds(s.submit(shopper, s.take(fmt.Sprintf(`"most": 0, "else": %q`, other))))
+	lent := s.state(s.home).GuestLane(s.host).Lent
+	s.require(lent == 1 && s.GuestsRun() == 0, "%d were sent as guests, and %d have run so", lent, s.GuestsRun())
+	s.expect(s.bystander, s.block, "0")
+	s.expect(s.bystander, other, "1")
+	s.end()
 }
 
 func TestACallThatFindsKeysIsDeclinedAndThenVisits(t *testing.T) {

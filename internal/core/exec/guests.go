@@ -56,7 +56,7 @@ func (x lender) hostFor(r *wire.OpRequest) (host object.ShelfID) {
 		}
 		host, hot = there, hot || hint.Rate >= access.Hot || x.Router.HotRate(key) > 0
 	}
-	if !hot || !x.Router.Rush(host).Hosting || x.Router.Outages.Stranded(host) || !x.home.Takes(op, host) || !x.hasRoomForReplies() {
+	if !hot || !x.Router.Rush(host).Hosting || x.Router.Outages.Stranded(host) || !x.home.Takes(op, host) || !x.hasRoomForReplies() || !x.mayFind(r) {
 		return 0
 	}
 	return host
@@ -65,14 +65,19 @@ func (x lender) hostFor(r *wire.OpRequest) (host object.ShelfID) {
 // mayBeGuest is true of a plain call that writes.
 func mayBeGuest(r *wire.OpRequest) bool {
 	op := r.Op
-	plain := op.Call != nil && op.Writes > 0 && op.Found == 0 && (op.Step == nil || op.RunsFollowUp())
-	return plain && !r.Declined && !r.TurnedAway && r.ReceiptFor == 0 && r.Prepaid == 0 && bulk(r) == 0
+	plain := op.Call != nil && op.Writes > 0 && (op.Step == nil || op.RunsFollowUp())
+	return plain && r.Misses == 0 && !r.Declined && !r.TurnedAway && r.ReceiptFor == 0 && r.Prepaid == 0 && bulk(r) == 0
+}
+
+// mayFind reports whether a request may have all the keys that its call has found. A host does not vet them, and lets it find no others.
+func (x lender) mayFind(r *wire.OpRequest) bool {
+	return !slices.ContainsFunc(r.Op.FoundKeys(), func(key object.Key) bool { return r.Judged == 0 || x.barred(r, key) != "" })
 }
 
 // mayPin reports whether an object is small and at home, and nobody else is likely to miss it.
 func (x lender) mayPin(o *object.Object) bool {
 	return o.Home == 0 && len(o.Value) <= guest.LargestValue && o.Version >= x.Env.View.Restore.Floor && !x.home.Pinned(o.Key) &&
-		x.Queues.Get(o.Key) == nil && x.Stats.Rate(o.Key, x.Env.Now) < access.Busy
+		x.Queues.idle(o.Key) && x.Stats.Rate(o.Key, x.Env.Now) < access.Busy
 }
 
 // hasRoomForReplies reports whether the shelf could store the most that one more guest and all the others may bring back.
@@ -84,7 +89,7 @@ func (x lender) hasRoomForReplies() bool {
 // prepare describes a request that may run, for its home's log and for its host.
 func (x lender) prepare(r *wire.OpRequest) (pin shelf.Pin, call wire.Guest, ready bool) {
 	subject := x.subject(r.Op)
-	op := operationOf(r, subject)
+	op := operationOf(r, subject).WithFound(r.Op.FoundKeys())
 	pin = shelf.Pin{ID: op.ID, Keys: slices.DeleteFunc(slices.Clone(r.Op.Keys), x.Lacks), Fingerprint: op.ReceiptFingerprint()}
 	call = wire.Guest{Op: op, Module: r.Module, Judged: r.Judged, Sent: r.Sent, ByUser: r.Op.UserCaller() != 0}
 	if subject != nil {

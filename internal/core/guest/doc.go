@@ -28,6 +28,7 @@
 // to a number that it has not seen commit, since a later leader may have used that for other calls.
 //
 // Nothing deadlocks, since a host waits for no object: it declines a call that lacks one.
+// A call that finds keys as it runs brings those that an earlier run has found, and is declined unless it finds just the same.
 //
 // # What else must hold
 //

@@ -53,7 +53,7 @@ type slot struct {
 
 // Result is what has become of a call in a batch.
 type Result struct {
-	// Ran is false for a call that is costly, that finds further keys, or that was not accepted.
+	// Ran is false for a call that is costly, that finds other keys than its operation has, or that was not accepted.
 	// It then has no effects, and later calls go on as if it were not there.
 	Ran     bool
 	Effects object.Effects
@@ -99,12 +99,15 @@ func (b *Batch) Add(c Call, slots []Slot) {
 	for key, at := range slots {
 		s := &b.slots[at]
 		g.addInput(j, at, s.source, s.value)
-		if key < int(c.Op.Writes) {
+		if c.mayWrite(key) {
 			s.source = source{job: j.index, key: int32(key)}
 		}
 	}
 	b.depth = max(b.depth, int(j.depth))
 }
+
+// mayWrite is true of the keys that are named for that, and of all that have been found.
+func (c *Call) mayWrite(key int) bool { return key < int(c.Op.Writes) || key >= len(c.Op.Named()) }
 
 // Start lets workers at the calls. It wakes no more than can be busy at once.
 func (b *Batch) Start() {
@@ -126,8 +129,10 @@ func (b *Batch) Next() *Result {
 	j := &b.graph.jobs[b.taken]
 	b.taken++
 	result := b.await(j)
-	for key, in := range b.graph.inputsOf(j)[:j.call.Op.Writes] {
-		b.slots[in.slot].value = result.After[key]
+	for key, in := range b.graph.inputsOf(j) {
+		if j.call.mayWrite(key) {
+			b.slots[in.slot].value = result.After[key]
+		}
 	}
 	b.scheduler.count(&j.call, result.Cost)
 	return result

@@ -23,6 +23,9 @@ def mix(objects, n):
 def find(objects, n, ctx):
     objects[0].value = ctx.need(read = ["elsewhere"])[0].value
 
+def take(objects, key, ctx):
+    ctx.need(write = [key])[0].value += 1
+
 def dawdle(objects, n):
     objects[0].value = len("x" * 600000)
 `
@@ -91,6 +94,26 @@ func inTurn(c Call, slots []Slot, values []object.Value, accepts func(*Call, *ob
 		want.After = append(want.After, values[s])
 	}
 	return want
+}
+
+func TestACallInABatchWritesTheKeysThatItHasFoundAndNoOthers(t *testing.T) {
+	module, b := compile(t, mixing), batchOn(&goroutines{}, nil)
+	slots := []Slot{b.Slot(object.Value{Version: 1, JSON: []byte("0")}), b.Slot(object.Value{Version: 1, JSON: []byte("0")})}
+	finds := []string{`"k1"`, `"k0"`, `"k2"`, `"k1"`}
+	for _, key := range finds {
+		c := callOf(module, "take", 0, slots, 1)
+		c.Op.Found, c.Op.Call.Args = 1, []byte(key)
+		b.Add(c, slots)
+	}
+	b.Start()
+	for _, key := range finds {
+		if ran := b.Next().Ran; ran != (key == `"k1"`) {
+			t.Errorf("a call that has k1 and finds %s has run: %t", key, ran)
+		}
+	}
+	if got := b.Value(slots[1]); string(got.JSON) != "2" || got.Version != 3 {
+		t.Errorf("two calls have left %s, at version %d", got.JSON, got.Version)
+	}
 }
 
 func TestABatchGivesTheResultsOfItsCallsInTurn(t *testing.T) {

@@ -186,7 +186,7 @@ func (g *graph) compute(j *job, result *Result, clock procedure.Clock) {
 	if result.Cost.Exhausted && clock != nil { // a worker's clock runs on while it waits for a processor
 		result.Effects, result.Cost = j.call.run(nil, result.Before, clock, CheapTime)
 	}
-	finds := result.Effects.Lacking || len(result.Effects.Outcome.Found) > 0 || j.call.Op.Found > 0
+	finds := result.Effects.Lacking || !slices.Equal(result.Effects.Outcome.Found, j.call.Op.FoundKeys())
 	result.Ran = !result.Cost.Exhausted && !finds && (g.accepts == nil || g.accepts(&j.call, &result.Effects))
 	if !result.Ran {
 		result.Effects = object.Effects{}
