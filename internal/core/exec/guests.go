@@ -56,10 +56,15 @@ func (x lender) hostFor(r *wire.OpRequest) (host object.ShelfID) {
 		}
 		host, hot = there, hot || hint.Rate >= access.Hot || x.Router.HotRate(key) > 0
 	}
-	if !hot || !x.Router.Rush(host).Hosting || x.Router.Outages.Stranded(host) || !x.home.Takes(op, host) || !x.hasRoomForReplies() || !x.mayFind(r) {
+	if !hot || !x.invitedBy(host) || x.Router.Outages.Stranded(host) || !x.home.Takes(op, host) || !x.hasRoomForReplies() || !x.mayFind(r) {
 		return 0
 	}
 	return host
+}
+
+func (x lender) invitedBy(host object.ShelfID) bool {
+	rush := x.Router.Rush(host)
+	return rush.HostingNear || rush.Hosting && !x.Env.View.SameRegion(x.ID, host)
 }
 
 // mayBeGuest is true of a plain call that writes.
@@ -165,12 +170,10 @@ func (x venue) Hosted(g *wire.Guest, effects *object.Effects, home object.ShelfI
 	}, x.Env.Now)
 }
 
-// invitesGuests reports whether guests would gain. They cost their homes a commit more than a visit does, so
-// they are invited only once the shelf is swamped, and then until its load has halved.
-func (s *Shelf) invitesGuests() bool {
+// invitesNeighbours reports whether guests of the shelf's own region would gain. From abroad a guest takes no more commits than
+// a visit does, but an express parcel takes one less. So these are invited only once the shelf is swamped, and then until its load has halved.
+func (s *Shelf) invitesNeighbours() bool {
 	switch {
-	case s.Env.View.Format.InUse < wire.GuestsSince || !s.host.Open():
-		s.inviting = false
 	case s.asked(SwampedFrom):
 		s.inviting = true
 	case s.measuresRush():

@@ -37,7 +37,8 @@ func (s *Shelf) rush() *wire.Rush {
 	}
 	if s.lastRushAt != s.Env.Now {
 		s.lastRush = &wire.Rush{Demand: demand, Rejections: rejections, Front: s.Leader.Neighbour(), Wait: max(s.Node.QueueWait(), s.host.Wait())}
-		s.lastRush.Hosting = s.invitesGuests()
+		s.lastRush.Hosting = s.Env.View.Format.InUse >= wire.GuestsSince && s.host.Open()
+		s.lastRush.HostingNear = s.lastRush.Hosting && s.invitesNeighbours()
 		s.lastRushAt = s.Env.Now
 	}
 	return s.lastRush

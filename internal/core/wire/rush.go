@@ -17,8 +17,9 @@ type Rush struct {
 	Front object.ProxyID
 	// Wait is how long the oldest request in the holder's queue has waited.
 	Wait time.Duration
-	// Hosting asks for calls to come as guests, and not on visits.
-	Hosting bool `since:"4"`
+	// Hosting asks for calls from other regions to come as guests, and not on visits. HostingNear asks that of the holder's own region too.
+	Hosting     bool `since:"4"`
+	HostingNear bool `since:"4"`
 }
 
 // Stop is a place on a shared read's way. Each message goes to a later one, so none can circle.

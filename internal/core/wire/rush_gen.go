@@ -220,8 +220,8 @@ func (z *firstRush) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *since4Rush) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendFloat32(o, z.Demand)
 	o = msgp.AppendFloat32(o, z.Rejections)
 	o, err = z.Front.MarshalMsg(o)
@@ -231,6 +231,7 @@ func (z *since4Rush) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Wait)
 	o = msgp.AppendBool(o, z.Hosting)
+	o = msgp.AppendBool(o, z.HostingNear)
 	return
 }
 
@@ -242,8 +243,8 @@ func (z *since4Rush) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Demand, bts, err = msgp.ReadFloat32Bytes(bts)
@@ -271,13 +272,18 @@ func (z *since4Rush) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Hosting")
 		return
 	}
+	z.HostingNear, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HostingNear")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *since4Rush) Msgsize() (s int) {
-	s = 1 + msgp.Float32Size + msgp.Float32Size + z.Front.Msgsize() + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.Float32Size + msgp.Float32Size + z.Front.Msgsize() + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -289,7 +295,7 @@ type (
 
 // MarshalMsg implements msgp.Marshaler, in the oldest shape that loses nothing.
 func (z *Rush) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Hosting == (Rush{}).Hosting {
+	if z.Hosting == (Rush{}).Hosting && z.HostingNear == (Rush{}).HostingNear {
 		return (*firstRush)(z).MarshalMsg(b)
 	}
 	return (*since4Rush)(z).MarshalMsg(b)
@@ -300,6 +306,7 @@ func (z *Rush) UnmarshalMsg(b []byte) ([]byte, error) {
 	fields, _, err := msgp.ReadArrayHeaderBytes(b)
 	if err == nil && fields == 4 {
 		z.Hosting = (Rush{}).Hosting
+		z.HostingNear = (Rush{}).HostingNear
 		return (*firstRush)(z).UnmarshalMsg(b)
 	}
 	return (*since4Rush)(z).UnmarshalMsg(b)
