@@ -81,6 +81,7 @@ type sender struct {
 	pace, gap   atomic.Int64 // see Links.SetPace
 	dirty       []*conn
 	parked      parkedFrames
+	squeezer    squeezer
 	stalled     *peer         // whose link was lately found broken
 	lingerer    *time.Timer   // flushes the links that linger
 	lingerUntil time.Duration // when it is set to do that
@@ -97,9 +98,12 @@ func (s *sender) send(target *peer, m wire.Message) {
 	if !s.prepare(c, target, now) {
 		return
 	}
-	if detoured {
+	switch {
+	case detoured:
 		c.out.frame(frame{frameDetoured, s.self, to, wire.Append(nil, m)})
-	} else {
+	case s.table.atlas.Format.InUse >= squeezeSince:
+		c.out.squeezedMessage(s.self, to, m, &s.squeezer)
+	default:
 		c.out.message(s.self, to, m)
 	}
 	c.hurried = c.hurried || target.region == s.table.home || wire.Urgent(m)
