@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -27,9 +28,24 @@ type swamped struct {
 	over        bool
 }
 
+// runSwamped plays a story both with guests and with visits.
 func runSwamped(t *testing.T, play func(s *swamped)) {
 	t.Helper()
-	story.RunLowered(t, sim.Thresholds{Power: 0.45, Share: 1}, func(stage *story.Stage) {
+	t.Parallel()
+	t.Run("guests", func(t *testing.T) { runSwampedAt(t, format.Newest, play) })
+	t.Run("visits", func(t *testing.T) { runVisited(t, play) })
+}
+
+// runVisited plays it at the last cluster version without guests, so that calls visit as transactions do.
+func runVisited(t *testing.T, play func(s *swamped)) {
+	t.Helper()
+	runSwampedAt(t, wire.GuestsSince-1, play)
+}
+
+func runSwampedAt(t *testing.T, version format.Version, play func(s *swamped)) {
+	t.Helper()
+	options := sim.Options{Thresholds: sim.Thresholds{Power: 0.45, Share: 1}, Build: format.Range{Oldest: format.Oldest, Newest: version}}
+	story.RunWith(t, options, func(stage *story.Stage) {
 		s := &swamped{Stage: stage, block: stage.Create(venue), cart: stage.Create(shopper), crowdAt: venue}
 		s.Deploy("osaka-1", "holds", expirySource)
 		prices := s.Create(venue)
@@ -65,7 +81,7 @@ func TestASwampedHolderRunsAnExpiry(t *testing.T) {
 }
 
 func TestAnExpiryInARushIsToldNoUncheckedTime(t *testing.T) {
-	runSwamped(t, func(s *swamped) {
+	runVisited(t, func(s *swamped) {
 		request := story.Intercept(s.Stage, expiries)
 		s.hold()
 		s.Await("the expiry", request.Any)
@@ -81,8 +97,25 @@ func TestAnExpiryInARushIsToldNoUncheckedTime(t *testing.T) {
 	})
 }
 
+func TestAnExpiryThatIsAGuestIsToldNoUncheckedTime(t *testing.T) {
+	runSwampedAt(t, format.Newest, func(s *swamped) {
+		request := story.Intercept(s.Stage, func(l story.Sent[*wire.Party]) bool { return len(l.Message.Guests) > 0 })
+		s.hold()
+		s.Await("the expiry", request.Any)
+		request.End()
+		s.over = true
+		s.Advance(100 * time.Millisecond)
+		s.Depose(venue)
+		before := s.Machine(venue).Core().Stats().Runs
+		request.Deliver(s.Stage)
+		if s.Advance(300 * time.Millisecond); s.Machine(venue).Core().Stats().Runs != before {
+			t.Error("it has run, though no voter has answered since it came")
+		}
+	})
+}
+
 func TestAVisitorWhoseRequestIsLostGoesHome(t *testing.T) {
-	runSwamped(t, func(s *swamped) {
+	runVisited(t, func(s *swamped) {
 		story.Intercept(s.Stage, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == venue && l.Message.Op.Writes == 2 })
 		back := story.Watch(s.Stage, func(l story.Sent[*wire.Parcel]) bool {
 			return l.Message.Parcel.Giver == s.Shelf(venue) && story.Carries(s.cart)(l)
@@ -140,24 +173,23 @@ func TestAnOperationThatHasChasedEnoughDoesNotDragASaleAway(t *testing.T) {
 	})
 }
 
-func TestACopyWaitsAtHomeForACartThatVisitsASale(t *testing.T) {
-	runSwamped(t, func(s *swamped) {
+func TestACopyOfACallThatVisitsASaleGetsItsOutcome(t *testing.T) {
+	runVisited(t, func(s *swamped) {
 		op := s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil)
 		atSale := story.Watch(s.Stage, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == venue && l.Message.Op.ID == op.ID })
-		moves := story.Watch(s.Stage, story.Carries(s.cart))
 		first := s.Submit(shopper, op)
 		s.Await("the visit", atSale.Any)
 		second := s.Submit("virginia-3", op)
 		s.Advance(time.Second)
-		if !first.Answered || !second.Answered || len(atSale.Seen) != 1 || len(moves.Seen) != 2 {
-			t.Errorf("answered: %t, %t; the sale got %d requests, and the cart moved %d times", first.Answered, second.Answered, len(atSale.Seen), len(moves.Seen))
+		if !first.Answered || !second.Answered {
+			t.Errorf("answered: %t, %t", first.Answered, second.Answered)
 		}
 		s.Expect(shopper, s.block, "1")
 	})
 }
 
 func TestACallWhoseCartCameLateSharesARoundWithANewOne(t *testing.T) {
-	runSwamped(t, func(s *swamped) {
+	runVisited(t, func(s *swamped) {
 		other := s.Create(shopper)
 		parcels := story.Intercept(s.Stage, func(l story.Sent[*wire.Parcel]) bool { return l.To.Name == venue })
 		late := s.Submit(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil))
@@ -180,18 +212,15 @@ func TestACallWhoseCartCameLateSharesARoundWithANewOne(t *testing.T) {
 	})
 }
 
-func TestASwampedShelfLeavesAVisitorsLateExpiryToItsHome(t *testing.T) {
-	runSwamped(t, func(s *swamped) {
+func TestAVisitorsLateExpiryRunsOnce(t *testing.T) {
+	runVisited(t, func(s *swamped) {
 		s.hold()
 		lost := story.Intercept(s.Stage, expiries)
-		fromSale := story.Watch(s.Stage, func(l story.Sent[*wire.OpRequest]) bool {
-			return l.Message.Op.RunsFollowUp() && s.MachineOf(l.Message.ReplyTo.Proxy).Name == venue
-		})
 		s.Advance(2 * time.Second)
 		s.Succeeded(s.Do(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil)))
 		s.Advance(time.Second)
-		if started := s.Machine(venue).Core().Stats().FollowUpsDone.Ran; started > 0 || fromSale.Any() || !lost.Any() {
-			t.Fatalf("the sale has started %d itself, and sent one: %t; the home has sent one: %t", started, fromSale.Any(), lost.Any())
+		if !lost.Any() {
+			t.Fatal("no attempt has been lost")
 		}
 		lost.End()
 		s.Advance(4 * time.Second)
@@ -201,7 +230,7 @@ func TestASwampedShelfLeavesAVisitorsLateExpiryToItsHome(t *testing.T) {
 
 // The home's attempts are lost, as if the cart went from one sale to another and never came there.
 func TestATimerThatOnlyASwampedShelfCanStartIsPrompt(t *testing.T) {
-	runSwamped(t, func(s *swamped) {
+	runVisited(t, func(s *swamped) {
 		s.hold()
 		due := s.Now() + time.Second
 		story.Intercept(s.Stage, func(l story.Sent[*wire.OpRequest]) bool {

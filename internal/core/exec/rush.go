@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -74,8 +73,3 @@ func (s *Shelf) asked(operations int) bool {
 // measuresRush reports whether this leader is so new that it has yet to see which objects are hot.
 // It takes the origins' word meanwhile. A sale's price book, which is never written, would seem light enough to carry off.
 func (s *Shelf) measuresRush() bool { return s.Env.Now-s.ledSince < inheritedFor }
-
-// swampsShelf reports whether an object is one of the hot ones of a swamped shelf.
-func (s *Shelf) swampsShelf(key object.Key) bool {
-	return s.Stats.Swamped && s.Stats.Rate(key, s.Env.Now) >= access.Hot
-}

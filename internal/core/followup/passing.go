@@ -8,14 +8,10 @@ import (
 )
 
 // visitTime is longer than an object stays on a shelf that it visits, even one with a standing queue.
-// On a swamped shelf it may stay for as long as a request can wait, and then a commit.
-const (
-	visitTime        = 400 * time.Millisecond
-	swampedVisitTime = 2 * time.Second
-)
+const visitTime = 400 * time.Millisecond
 
 // passing has the timers of objects that have just come for a visit. They are nearly always gone again
-// within milliseconds, and a hot shelf sees ten thousand a second. To index them would be wasted. To start
+// within milliseconds, so to index them would be wasted. To start
 // one that is due would be worse, since the visit is most likely the one that runs it.
 type passing map[*object.FollowUp]visitor
 
@@ -29,23 +25,6 @@ func (p passing) remove(f *object.FollowUp) (v visitor, found bool) {
 	v, found = p[f]
 	delete(p, f)
 	return v, found
-}
-
-// longestVisit is how long a timer may be passing.
-func (s *Schedule) longestVisit() time.Duration {
-	if s.executor.Swamped() {
-		return swampedVisitTime
-	}
-	return visitTime
-}
-
-// homesTurn is how long a visitor's due call is left to its home. Behind a sale's backlog thousands are late,
-// and their homes' attempts are all under way. The home's turn then allows for a visit that was on, and for the call's own.
-func (s *Schedule) homesTurn() object.Millis {
-	if s.executor.Swamped() {
-		return object.Millis(2 * swampedVisitTime.Milliseconds())
-	}
-	return lookAgain
 }
 
 // indexVisitors indexes the follow-ups that have been passing for at least some time.

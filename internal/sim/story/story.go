@@ -46,7 +46,7 @@ func Run(t *testing.T, story func(s *Stage), settings ...Setting) {
 // RunAt is Run for a cluster that stays at some cluster version.
 func RunAt(t *testing.T, version format.Version, story func(s *Stage), settings ...Setting) {
 	t.Helper()
-	run(t, sim.Options{Build: format.Range{Oldest: format.Oldest, Newest: version}}, story, settings)
+	RunWith(t, sim.Options{Build: format.Range{Oldest: format.Oldest, Newest: version}}, story, settings...)
 }
 
 // RunAtEachVersion is for a rule whose loss the guards of later versions would hide.
@@ -61,10 +61,11 @@ func RunAtEachVersion(t *testing.T, story func(s *Stage), settings ...Setting) {
 // RunLowered is Run for a cluster in which a small load counts as a large one.
 func RunLowered(t *testing.T, thresholds sim.Thresholds, story func(s *Stage), settings ...Setting) {
 	t.Helper()
-	run(t, sim.Options{Thresholds: thresholds}, story, settings)
+	RunWith(t, sim.Options{Thresholds: thresholds}, story, settings...)
 }
 
-func run(t *testing.T, options sim.Options, story func(s *Stage), settings []Setting) {
+// RunWith is Run with any options but the seed and the settings.
+func RunWith(t *testing.T, options sim.Options, story func(s *Stage), settings ...Setting) {
 	t.Helper()
 	t.Parallel()
 	defer func() {

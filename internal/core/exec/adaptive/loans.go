@@ -62,7 +62,7 @@ func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
 	}
 	switch m := m.(type) {
 	case *wire.OpRequest:
-		p.requestLent(m, l)
+		p.Readmit(m)
 	case *wire.Want:
 		p.wantLent(m, l, hint)
 	default:
@@ -72,20 +72,6 @@ func (p *policy) SendOn(m wire.KeyRouted, hint object.Place) {
 			l.waiting = append(l.waiting, m)
 		}
 	}
-}
-
-// requestLent takes a request for an object that this shelf has lent.
-//
-// If the object is visiting a sale that the request needs too, the request waits for it here, once. Most such are a client's
-// copies or a hold's expiry, and then end here. At the sale it would find the object gone, and call it across again.
-func (p *policy) requestLent(r *wire.OpRequest, l *loan) {
-	atBorrower := func(key object.Key) bool { return p.Router.RushedShelf(key) == l.borrower }
-	if r.Stops > 0 || l.final || l.age == r.Age() || !slices.ContainsFunc(r.Op.Keys, atBorrower) {
-		p.Readmit(r)
-		return
-	}
-	r.Stops++
-	l.waiting = append(l.waiting, r)
 }
 
 // sendAhead sends a want on behalf of a taker that its request has yet to reach. If the object is lent to that very shelf
