@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -359,13 +361,37 @@ func TestACallThatFindsKeysIsDeclinedAndThenVisits(t *testing.T) {
 	s.end()
 }
 
+// fillMemory has some proxies use so many percent of their shares, of which each percent is 1 or 2 kB.
+func (s *guestStory) fillMemory(percent int, proxies ...string) {
+	for _, at := range proxies {
+		ballast, _ := s.create("ballast", at)
+		s.put(at, ballast, strings.Repeat("1", 60_000))
+	}
+	s.Advance(5 * time.Second)
+	for _, at := range proxies {
+		s.Machine(at).SetMemory(s.Machine(at).Core().Stats().Memory * 100 / percent)
+	}
+}
+
 func TestAHomeWithoutRoomForAReplySendsNoGuest(t *testing.T) {
 	s := newGuestStory(t)
-	m := s.Machine(shopper)
-	m.SetMemory(m.Core().Stats().Memory*100/70 + 20<<10)
+	s.fillMemory(84, shopper)
 	s.Advance(200 * time.Millisecond)
 	s.succeeds(s.submit(shopper, s.buy("")))
 	s.require(s.state(s.home).GuestLane(s.host).Lent == 0, "the call has been a guest")
+}
+
+func TestShelvesThatRefuseOnlyLargeWritesStillHaveSmallGuests(t *testing.T) {
+	s := newGuestStory(t)
+	s.require(s.Deploy("osaka-1", "bag", "def fill(objects, n):\n    objects[0].value = 'x' * n").Status == object.Succeeded, "the deploy has failed")
+	s.fillMemory(75, shopper, "osaka-1")
+	s.Advance(time.Second)
+	fill := func(bytes string) object.Outcome {
+		return s.Do(shopper, s.Call("bag", "fill", []object.Key{s.cart, s.block}, nil, []byte(bytes))).Outcome
+	}
+	small, large := fill("100"), fill("5000")
+	s.require(small.Status == object.Succeeded && s.GuestsRun() == 1, "a small call has got %s, after %d guests", brief(small), s.GuestsRun())
+	s.require(large.Status == object.Overloaded && large.Detail == budget.Refusal, "a large one has got %s", brief(large))
 }
 
 func TestATimerThatRunsAsAGuestIsNotDroppedMeanwhile(t *testing.T) {

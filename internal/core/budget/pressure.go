@@ -9,13 +9,14 @@ type Pressure uint8
 // The pressures, by what they refuse.
 const (
 	None   Pressure = iota
-	High            // from 70%: writes that add more than largeGrowth
+	High            // from 70%: writes that add more than LargeGrowth
 	Severe          // from 85%: new objects too, and writes that add more than smallGrowth
 	Full            // from 100%: all but deletes and writes that free memory
 )
 
 const (
-	largeGrowth = 4 << 10
+	// LargeGrowth is the most that a write may add under High.
+	LargeGrowth = 4 << 10
 	smallGrowth = 512
 )
 
@@ -23,11 +24,16 @@ const (
 const Refusal = "a replica is short of memory; smaller writes may still fit, and deletes make room"
 
 // Spare is how many more bytes may be used before there is any pressure.
-func Spare(used, share int) int {
+func Spare(used, share int) int { return spareBelow(70, used, share) }
+
+// SpareForSmall is how many more may be used before it is Severe.
+func SpareForSmall(used, share int) int { return spareBelow(85, used, share) }
+
+func spareBelow(percent, used, share int) int {
 	if share == 0 {
 		return math.MaxInt
 	}
-	return max(share*70/100-used, 0)
+	return max(share*percent/100-used, 0)
 }
 
 // Measure is the pressure of used bytes on a share. A share of 0 has no limit.
@@ -35,7 +41,7 @@ func Measure(used, share int) Pressure {
 	switch {
 	case Spare(used, share) > 0:
 		return None
-	case used < share*85/100:
+	case SpareForSmall(used, share) > 0:
 		return High
 	case used < share:
 		return Severe
@@ -64,7 +70,7 @@ func (p Pressure) Admits(g Growth) bool {
 	case None:
 		return true
 	case High:
-		return g.Bytes <= largeGrowth
+		return g.Bytes <= LargeGrowth
 	case Severe:
 		return small
 	}

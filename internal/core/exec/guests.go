@@ -88,7 +88,8 @@ func (x lender) mayPin(o *object.Object) bool {
 // hasRoomForReplies reports whether the shelf could store the most that one more guest and all the others may bring back.
 func (x lender) hasRoomForReplies() bool {
 	guests := x.home.Out() + 1
-	return x.Leader.Pressure() == budget.None && x.followUps.HasRoomFor(guests*object.MaxFollowUps, guests*guest.LargestReply)
+	bytes := guests * budget.LargeGrowth
+	return x.Leader.Pressure() <= budget.High && bytes <= x.Env.SpareForSmall && x.followUps.HasRoomFor(guests*object.MaxFollowUps, bytes)
 }
 
 // prepare describes a request that may run, for its home's log and for its host.

@@ -73,7 +73,7 @@ func (k *Keeper) HasRoomFor(count, bytes int) bool {
 			return false
 		}
 	}
-	return k.leader.Draft.Calls()+count <= MaxOnShelf && bytes <= k.env.SpareMemory
+	return k.leader.Draft.Calls()+count <= MaxOnShelf
 }
 
 // CanCarryAll reports whether an operation's own objects have room for as many follow-ups as it can make.

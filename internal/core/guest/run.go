@@ -16,12 +16,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/wire"
 )
 
-const (
-	// LargestValue bounds each object that a guest brings.
-	LargestValue = 4 << 10
-	// LargestReply bounds a guest's outcome, together with the values that it writes.
-	LargestReply = budget.Bulk
-)
+// LargestValue bounds each object that a guest brings.
+const LargestValue = 4 << 10
 
 // Venue is what a Host needs from whoever runs its shelf's operations.
 type Venue interface {
@@ -82,16 +78,19 @@ func newRunner(e *env.Env, leader *custody.Leader, scheduler *timeshare.Schedule
 	return runner{env: e, leader: leader, scheduler: scheduler, venue: venue, batch: scheduler.NewBatch(fits), places: map[object.Key]int{}}
 }
 
-// fits reports whether a call's effects are too small for any throttle, and delete nothing.
-func fits(_ *timeshare.Call, effects *object.Effects) bool {
+// fits reports whether a call's effects delete nothing, and are too small for any throttle and for a shelf under budget.High to refuse.
+// What it frees in one object does not count, since that may be on the other shelf.
+func fits(before []object.Value, effects *object.Effects) bool {
 	size := effects.Outcome.Size()
+	growth := size + shelf.FollowUpsWeight(effects.Outcome.FollowUps...)
 	for _, put := range effects.Puts {
 		if len(put.Value) == 0 {
 			return false
 		}
 		size += len(put.Value)
+		growth += max(len(put.Value)-len(before[put.Key].JSON), 0)
 	}
-	return size <= LargestReply
+	return size <= budget.Bulk && growth <= budget.LargeGrowth
 }
 
 // needsTimeChecked reports whether some guest of a party may use the time, and has no date that vouches for it.
@@ -169,7 +168,7 @@ func (r *runner) begin(parties []arrival) {
 // open reports whether the shelf can take any guest's writes without a further look.
 func (r *runner) open() bool {
 	l, view := r.leader, r.env.View
-	return !l.Draft.Sealed && l.Pressure() == budget.None && !l.FeedsFull && !view.Restoring() && !view.IsLost(l.ID())
+	return !l.Draft.Sealed && l.Pressure() <= budget.High && !l.FeedsFull && !view.Restoring() && !view.IsLost(l.ID())
 }
 
 // add puts a guest into the batch, and reports whether it could. The time is that which its party has had checked, if any.

@@ -35,7 +35,7 @@ type Workers interface {
 // Only the core's thread may use a Batch.
 type Batch struct {
 	scheduler *Scheduler
-	accepts   func(*Call, *object.Effects) bool
+	accepts   func(before []object.Value, effects *object.Effects) bool
 
 	slots []slot
 	graph *graph
@@ -67,7 +67,7 @@ func (s *Scheduler) HasWorkers() bool { return s.Workers != nil && s.Workers.Spa
 
 // NewBatch returns an empty batch. Accepts may be nil. It decides whether a call's effects are kept, and
 // must be a pure function, since it is called on any processor.
-func (s *Scheduler) NewBatch(accepts func(*Call, *object.Effects) bool) *Batch {
+func (s *Scheduler) NewBatch(accepts func(before []object.Value, effects *object.Effects) bool) *Batch {
 	return &Batch{scheduler: s, accepts: accepts, graph: &graph{accepts: accepts}}
 }
 

@@ -60,7 +60,7 @@ func (w *goroutines) Start(count int, work func(procedure.Clock)) {
 	}
 }
 
-func batchOn(w Workers, accepts func(*Call, *object.Effects) bool) *Batch {
+func batchOn(w Workers, accepts func(before []object.Value, effects *object.Effects) bool) *Batch {
 	s := New(nil)
 	s.Workers = w
 	return s.NewBatch(accepts)
@@ -75,12 +75,12 @@ func callOf(module *procedure.Module, function string, n int, slots []Slot, writ
 }
 
 // inTurn runs a call as a batch must seem to, on values that are indexed by slot.
-func inTurn(c Call, slots []Slot, values []object.Value, accepts func(*Call, *object.Effects) bool) (want Result) {
+func inTurn(c Call, slots []Slot, values []object.Value, accepts func(before []object.Value, effects *object.Effects) bool) (want Result) {
 	for _, s := range slots {
 		want.Before = append(want.Before, values[s])
 	}
 	effects := c.Module.Run(c.Op, want.Before)
-	if want.Ran = c.Op.Call.Function == "mix" && accepts(&c, &effects); want.Ran {
+	if want.Ran = c.Op.Call.Function == "mix" && accepts(want.Before, &effects); want.Ran {
 		want.Effects = effects
 	}
 	for _, put := range want.Effects.Puts {
@@ -118,7 +118,7 @@ func TestACallInABatchWritesTheKeysThatItHasFoundAndNoOthers(t *testing.T) {
 
 func TestABatchGivesTheResultsOfItsCallsInTurn(t *testing.T) {
 	module := compile(t, mixing)
-	accepts := func(_ *Call, effects *object.Effects) bool { return len(effects.Outcome.Result)%5 != 1 }
+	accepts := func(_ []object.Value, effects *object.Effects) bool { return len(effects.Outcome.Result)%5 != 1 }
 	workers := &goroutines{}
 	defer workers.running.Wait()
 	b := batchOn(workers, accepts)
@@ -190,7 +190,7 @@ func TestTheCoreDoesNotWaitForAWorkerThatIsStuck(t *testing.T) {
 	module, workers := compile(t, mixing), &goroutines{spare: 1}
 	began, freed := make(chan struct{}), make(chan struct{})
 	stuck := true
-	b := batchOn(workers, func(*Call, *object.Effects) bool {
+	b := batchOn(workers, func(before []object.Value, effects *object.Effects) bool {
 		if stuck {
 			stuck = false
 			close(began)

@@ -18,7 +18,7 @@ const none = -1
 // graph is the part of a batch that its workers share: the calls, and which of them waits for which.
 // Once it is sealed only its atomic fields change, and the room of each job, which belongs to whoever has claimed that.
 type graph struct {
-	accepts func(*Call, *object.Effects) bool
+	accepts func(before []object.Value, effects *object.Effects) bool
 	jobs    []job
 	inputs  []input
 	values  []object.Value // for the jobs' rooms
@@ -187,7 +187,7 @@ func (g *graph) compute(j *job, result *Result, clock procedure.Clock) {
 		result.Effects, result.Cost = j.call.run(nil, result.Before, clock, CheapTime)
 	}
 	finds := result.Effects.Lacking || !slices.Equal(result.Effects.Outcome.Found, j.call.Op.FoundKeys())
-	result.Ran = !result.Cost.Exhausted && !finds && (g.accepts == nil || g.accepts(&j.call, &result.Effects))
+	result.Ran = !result.Cost.Exhausted && !finds && (g.accepts == nil || g.accepts(result.Before, &result.Effects))
 	if !result.Ran {
 		result.Effects = object.Effects{}
 	}
