@@ -91,6 +91,7 @@ These were written after the fact.
 | [a-full-holder](a-full-holder.md) | why requests waited for carts at a full holder, and why checkouts pass its whole backlog |
 | [the-holders-other-work](the-holders-other-work.md) | the tables, the thread and the other roles of a sale's holder, and what its watchers' lag came from |
 | [guest-calls](guest-calls.md) | calls that leave their carts at home, and why a holder gains 1.5 times by them, and not 2 |
+| [guests-by-default](guests-by-default.md) | when calls go as guests, what that has replaced, and the bytes that a holder sends |
 | [allotments](allotments.md) | a worldwide sale at local speed, by lending seats to regions; the sizes and shapes that were tried |
 
 ## Surviving faults
@@ -230,7 +231,7 @@ These were written after the fact.
 | [the-crew](the-crew.md) | serving requests without a goroutine for each |
 | [the-shortcut](the-shortcut.md) | running procedures without the interpreter |
 | [the-shortcuts-own-values](the-shortcuts-own-values.md) | values that need no allocation, and why hot values are not kept decoded |
-| [batches](batches.md) | running calls in one order on all spare processors, why speculation stays, and the benchmark of one holder |
+| [batches](batches.md) | running calls in one order on all spare processors, why they did not replace speculation at first, and the benchmark of one holder |
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
 | [fresh-memory](fresh-memory.md) | why another thread fetches the memory that a busy heap grows into |
 | [two-shelves](two-shelves.md) | why a region's objects stay on all its shelves |

@@ -1,4 +1,4 @@
-# Batches of calls, and why speculation stays
+# Batches of calls
 
 **The problem.** A hot holder had two threads, both nearly full: the core's, and a helper that [runs calls ahead](hot-holder.md). [Guest calls](guest-calls.md) empty the first, so they need
 their procedures on more than one other. The same runner was to replace speculation, which is 600 lines and reaches into the work queue, the timers and the waiters.
@@ -34,7 +34,7 @@ Both sides have [the cheaper procedures](the-shortcuts-own-values.md), and no gu
 So both are full at about 42 µs a write, but batches fall behind one step sooner. They were to replace speculation only if no slower, and so the next commit undoes that one.
 We did not profile them. Three things are known to be back on the core's thread: expiries wait for the time as waiters, a round of fewer than eight calls runs them there, and so does the start of each batch while a worker wakes.
 
-**With guests the balance is the other way.** One profile had the helper waste 8% of the process on the few calls that are left to it. Take that commit up again when guests become the default.
+**With guests the balance is the other way.** One profile had the helper waste 8% of the process on the few calls that are left to it. When they became the default, [speculation went with nothing in its place](guests-by-default.md).
 
 ## What stands in the way
 Without guests, the core's own 40 µs for a visit. With them, a round waits for its batch, and a batch lasts as long as the chain of checkouts on the event's counter.

@@ -1,6 +1,6 @@
 # Guest calls
-**A call on a swamped shelf's hot objects leaves its cart at home.** Only the cart's value travels. One event then takes 32,000 writes
-a second on real processes, where 86c36ac3 takes 21,000. The goal was 50,000. It is behind `--guest-calls`, which is off.
+**A call on a swamped shelf's hot objects leaves its cart at home.** Only the cart's value travels. One event then takes 38,000 writes
+a second on real processes, where 86c36ac3 takes 21,000. The goal was 50,000. It began behind a switch, and [is now the design](guests-by-default.md).
 The steps, and why they are safe, are in [package guest](../internal/core/guest/doc.go), and `spec/guests.pml` models them.
 
 ## The problem
@@ -90,19 +90,3 @@ That is 1.8 times, where 2.2 and 50,000 were asked. Each figure is the highest s
 For half an hour, ten real proxies played a sale with a feed, watchers, a backup and its restore. The thresholds were lowered so that 600 operations a second invited guests.
 Each run drew six faults among kills, pauses, cuts, stutters, old and empty disks, and leaves. All 17 histories were right, with 7,000 to 27,000 guests at each run's busiest proxy.
 Reading the code found the census's fault above. Nine of the audit's scenarios found no wrong answer either, but made few guests or none.
-
-## Before it is the default
-The rest of an hour of such attempts, on recoveries and erasures above all. Three runs in turn with a feed and with a kill, one block,
-and the cost to idle homes on many machines.
-
-## What can go then
-| | Why it is there |
-|---|---|
-| `exec/adaptive/visits.go`, but for its first branch, with `Release` and `Wake` | Queues visits, and passes them to the hub, so that they share parcels. From 2,000 operations a second, so guests must then be invited from there |
-| `shelf/prefetch.go`, and its callers in `bucket.go` and `custody/maintenance.go` | Hides the cache misses of ten thousand carts and forwards a second |
-| `swampedVisitTime`, and the three uses of `Swamped` in package `followup` | Timers of carts that wait in a sale's backlog |
-| `placeAnchors` in `exec/run.go`, and the test of `Swamped` in `Stats.ran` | Shortcuts for a holder that answers each visitor itself |
-
-That is about 370 lines, where guests added about 2,100. Speculation can then go too, which is [600 lines more](batches.md).
-**Plain visits stay:** for declined calls, for transactions, for hot objects that
-swamp no shelf, and for cluster version 3.

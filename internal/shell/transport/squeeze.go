@@ -15,7 +15,7 @@ import (
 )
 
 // A sale's holder sends each reply to four followers and a courier, and that is nearly all that it sends. Those of one
-// entry are much alike, so a large entry is compressed for the way, to under a third. See journal/guest-calls.md.
+// entry are much alike, so a large entry is compressed for the way, to under a third. See journal/guests-by-default.md.
 //
 // In a frame, such a message is squeezeMark, the length of the rest in 32 bits, and an S2 block.
 
