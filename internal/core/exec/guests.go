@@ -163,8 +163,7 @@ func (x venue) Available(key object.Key) (o *object.Object, rate float32) {
 }
 
 func (x venue) Hosted(g *wire.Guest, effects *object.Effects, home object.ShelfID, waited time.Duration) {
-	x.Counts.Runs++
-	x.Node.Called(g.Op.Call, effects.Outcome.Status, effects.Fault)
+	x.countRun(g.Op.Call, effects)
 	holder := x.Router.Holder(home)
 	x.Stats.Hosted(access.Guest{
 		Guest: g, Status: effects.Outcome.Status, Origin: holder, From: x.Env.RegionOf(holder), Queued: x.fromBacklog(waited),

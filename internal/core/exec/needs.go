@@ -40,9 +40,8 @@ const (
 	turnedAway       = "the holder of an object that the call needs cannot take it now"
 )
 
-// adopt gives a request the keys that its call has found, and reports whether the run's effects may be stored.
-// If they may not, the request either has ended here or should wait.
-func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (store, ended bool) {
+// adopt gives a request the keys that its call has found. It goes on only if the run had all their objects.
+func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) progress {
 	x.vetFound(r, effects)
 	if effects.Lacking && w != nil && w.lastMiss.chasesTheClock(x.Shelf, r.Op, &effects.Outcome) {
 		fail(r, effects, 0, keysKeepChanging)
@@ -50,12 +49,12 @@ func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (s
 	found := effects.Outcome.Found
 	if len(found) > 0 && r.Judged == 0 {
 		x.Queues.release(r.Op.Keys)
-		return false, true // its origin has yet to hear of the cluster version, and so has not sent the token's prefixes
+		return ends // its origin has yet to hear of the cluster version, and so has not sent the token's prefixes
 	}
 	if effects.Lacking && x.startsOver(r, found) {
 		x.Queues.release(r.Op.Keys)
 		x.Env.Send(r.ReplyTo.Proxy, &wire.Needs{RequestID: r.ReplyTo.RequestID, Keys: found})
-		return false, true
+		return ends
 	}
 	if effects.Lacking && missed(r.Op, found) && r.Misses < math.MaxUint8 {
 		r.Misses++
@@ -63,13 +62,14 @@ func (x *runner) adopt(r *wire.OpRequest, w *Waiter, effects *object.Effects) (s
 	if op := r.Op.WithFound(found); op != r.Op {
 		x.rekey(r, w, op)
 	}
-	if effects.Lacking {
-		SetHost(r, x.ID)
-		if insists(r) {
-			timeshare.KeepTurn(r) // a call that waits for its turn holds nothing still
-		}
+	if !effects.Lacking {
+		return goesOn
 	}
-	return !effects.Lacking, false
+	SetHost(r, x.ID)
+	if insists(r) {
+		timeshare.KeepTurn(r) // a call that waits for its turn holds nothing still
+	}
+	return waits
 }
 
 // vetFound turns a run into an error at the first key that it may not have. That key came from values that it may have.

@@ -231,9 +231,8 @@ func (x *rejections) reject(call *doomedCall) (ended bool) {
 	}
 	x.Env.Note(&r.Route, wire.Running)
 	x.Env.Note(&r.Route, wire.Committing)
-	x.Counts.Runs++
+	x.countRun(r.Op.Call, &effects)
 	x.Counts.EarlyRejections++
-	x.Node.Called(r.Op.Call, object.Rejected, "")
 	x.followUps.Store(r.Op, &effects.Outcome)
 	x.Leader.Union(slices.DeleteFunc(slices.Clone(r.Op.Keys), x.Lacks))
 	op := operationOf(r, effects.Ends)
