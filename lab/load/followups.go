@@ -34,7 +34,7 @@ func (d *Driver) followUp(ctx context.Context) error {
 }
 
 func (d *Driver) askAbout(ctx context.Context, calls []*workload.Op) error {
-	const width = 512
+	const width = 2048
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(width)
 	for _, op := range calls {
