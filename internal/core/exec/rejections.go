@@ -17,6 +17,9 @@ const (
 	guessLife = 250 * time.Millisecond
 	// maxDoomed bounds the calls that wait on one shelf to be rejected. Further ones go to their objects.
 	maxDoomed = 4096
+	// Once passingStreak calls of a procedure in a row have passed, only one in guessEvery is tried. maxStreaks bounds such counts.
+	passingStreak, guessEvery = 64, 16
+	maxStreaks                = 256
 )
 
 // SharedReader reads the objects of a shelf that is in a rush. See origin.SharedReads.
@@ -48,6 +51,8 @@ type rejections struct {
 
 	reading int           // how many doomed calls wait for their reads
 	read    []*doomedCall // those that have had them, and wait for room in a round
+	// streaks counts each procedure's calls since one was last doomed. A sale that has seats rejects only its expiries.
+	streaks map[timeshare.Account]int
 }
 
 type doomedCall struct {
@@ -80,6 +85,10 @@ func (x *rejections) keep(r *wire.OpRequest) bool {
 	if far == 0 || x.reading+len(x.read) >= x.Env.Scale.Of(maxDoomed) || !x.scheduler.HasRoomFor(r.Op.Caller) {
 		return false
 	}
+	procedure := timeshare.Account{Module: r.Op.Call.Module, Function: r.Op.Call.Function}
+	if !x.worthTrying(procedure) && !x.Router.Rush(far).SoldOut() {
+		return false
+	}
 	question := &wire.SharedRead{Shelf: far, Keys: slices.DeleteFunc(slices.Clone(r.Op.Keys), x.Holds)}
 	question.Uses = slices.Repeat([]uint32{1}, len(question.Keys))
 	if doomed, renew := x.guess(r, question); !doomed {
@@ -88,6 +97,7 @@ func (x *rejections) keep(r *wire.OpRequest) bool {
 		}
 		return false
 	}
+	delete(x.streaks, procedure)
 	call := &doomedCall{request: r, since: x.Env.Now, far: far}
 	for _, key := range r.Op.Keys {
 		call.near = append(call.near, stateOf(x.Object(key)))
@@ -104,6 +114,16 @@ func (x *rejections) keep(r *wire.OpRequest) bool {
 		x.read = append(x.read, call)
 	})
 	return true
+}
+
+// worthTrying counts a call, and reports whether to guess its outcome, which costs as much as running it.
+func (x *rejections) worthTrying(procedure timeshare.Account) bool {
+	if x.streaks == nil || len(x.streaks) > maxStreaks {
+		x.streaks = map[timeshare.Account]int{}
+	}
+	x.streaks[procedure]++
+	streak := x.streaks[procedure]
+	return streak <= passingStreak || streak%guessEvery == 0
 }
 
 // farShelf is the one shelf that has all the objects which a call lacks, if that rejects many calls and
