@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -187,6 +188,29 @@ func TestAGuestRunsOnceWhileItsCartStaysAtHome(t *testing.T) {
 	again := s.Do("virginia-1", op).Outcome
 	s.require(slices.Equal(again.Versions, answer.Outcome.Versions) && string(again.Result) == "1", "a retry has got %s", brief(again))
 	s.expectBoth("1")
+	s.end()
+}
+
+func TestGuestsRunAgainIfTheirObjectIsWrittenBetweenRounds(t *testing.T) {
+	s := newGuestStory(t)
+	host := s.Machine("osaka-1")
+	parties, sendParties := withhold[*wire.Party](s)
+	requests, sendRequests := withhold[*wire.OpRequest](s)
+	guest, write := s.submit(shopper, s.buy("")), s.submit("osaka-4", s.Call("till", "buy", []object.Key{s.block}, nil, nil))
+	s.await("both calls", func() bool { return len(*parties) > 0 && len(*requests) > 0 })
+	sendParties()
+	sendRequests()
+	host.Pause()
+	s.Inject(s.Machine(shopper), host, (*parties)[0])
+	s.Advance(time.Millisecond)
+	host.Resume()
+	s.Advance(env.SwampedGap / 2)
+	s.require(s.GuestsRun() == 0, "the guest has ended in the round that it came in")
+	s.Inject(host, host, (*requests)[0]) // what a proxy sends itself is never held back
+	s.succeeds(guest)
+	s.succeeds(write)
+	s.require(string(write.Outcome.Result) == "1" && string(guest.Outcome.Result) == "2", "the write has got %s, and the guest %s", brief(write), brief(guest))
+	s.require(s.GuestsRun() == 1, "%d guests have run", s.GuestsRun())
 	s.end()
 }
 

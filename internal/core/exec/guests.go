@@ -196,8 +196,8 @@ func (x *Executor) Unsettled(key object.Key) bool { return x.shelf.home.Unsettle
 // Lost implements custody.Listener.
 func (x *Executor) Lost(id object.ShelfID) { x.shelf.home.Lost(id) }
 
-// GuestsWait reports whether guests wait here for a later round.
-func (x *Executor) GuestsWait() bool { return x.shelf.host.Backlogged() }
+// Host runs other shelves' calls here.
+func (x *Executor) Host() *guest.Host { return x.shelf.host }
 
 // unpinned is the shelf as a call sees it that finds keys.
 type unpinned struct{ *Shelf }

@@ -31,6 +31,7 @@ const (
 // Invariants:
 //   - A party is queued at most once, and only while the draft has neither served nor collected its number.
 //   - A party's writes here and its replies are in one entry, and the replies leave only once that has committed.
+//   - A batch has no effect before it is finished, and then only if all that it was started on still holds.
 type Host struct {
 	// Ran counts the guests that have run, and Declined the others.
 	Ran, Declined uint64
@@ -46,8 +47,8 @@ type Host struct {
 	queued int // guests, in both
 	serial uint64
 
-	round time.Duration // the last in which it has served
-	taken []arrival
+	round time.Duration // the last in which it has started a batch
+	taken []arrival     // that batch's, until it is finished
 }
 
 // visitor is what a host knows of a home, beyond the shelf's state.
@@ -114,30 +115,72 @@ func (h *Host) message(served *shelf.Served) *wire.Replies {
 // Open reports whether guests could run here now.
 func (h *Host) Open() bool { return h.runner.open() }
 
-// Backlogged reports whether parties wait for a later round.
-func (h *Host) Backlogged() bool { return !h.queue.empty() }
+// Backlogged reports whether parties wait that came in an earlier round.
+func (h *Host) Backlogged() bool { return h.Wait() > 0 }
 
-// Wait is how long the oldest of those has waited.
+// Wake is when the next round is needed, if it is. A batch that nothing waits behind has the gap between rounds to run in.
+func (h *Host) Wake() (at time.Duration, needed bool) {
+	if h.queue.empty() {
+		return h.env.Now + env.SwampedGap, h.Running()
+	}
+	return h.env.Now, true
+}
+
+// Wait is how long the oldest party in the queue has waited.
 func (h *Host) Wait() time.Duration { return h.env.Now - h.queue.oldest(h.env.Now) }
 
 // Flush serves the round's share of the parties, and reports whether there were any. The leader must be open.
+// A swamped proxy instead calls Start late in one round, and Finish early in the next.
 func (h *Host) Flush() (progressed bool) {
 	h.endTiming()
-	if h.queue.empty() || h.round == h.env.Now || h.runner.scheduler.RoundFull() {
+	if h.env.Swamped || h.queue.empty() || h.round == h.env.Now || h.runner.scheduler.RoundFull() {
 		return false
 	}
+	h.Start()
+	h.Finish()
+	return true
+}
+
+// Start lets the workers at the next parties, if the leader is open. No batch may be running.
+func (h *Host) Start() {
+	if h.queue.empty() || !h.leader.Open() {
+		return
+	}
 	h.round = h.env.Now
-	h.taken = slices.DeleteFunc(h.queue.take(h.taken[:0], h.env.Scale.Of(roundGuests)), h.dropIfFenced)
+	h.taken = slices.DeleteFunc(h.queue.take(h.taken, h.env.Scale.Of(roundGuests)), h.dropIfFenced)
 	for _, a := range h.taken {
 		h.leader.Mark(a.Cut)
 	}
-	answers, keys := h.runner.run(h.taken)
+	if h.Running() {
+		h.runner.begin(h.taken)
+	}
+}
+
+// Running reports whether a batch has been started and not finished. A change to its objects would waste it.
+func (h *Host) Running() bool { return len(h.taken) > 0 }
+
+// Finish stores and answers the batch that is running, if any. If that is out of date, its parties first run again.
+func (h *Host) Finish() {
+	if h.Running() && (!h.leader.Open() || slices.ContainsFunc(h.taken, h.fenced) || !h.runner.current()) {
+		h.endBatch(0)
+		h.Start()
+	}
+	if !h.Running() {
+		return
+	}
+	answers, keys := h.runner.collect(h.taken)
 	for i := range answers {
 		h.reply(h.taken[i], &answers[i], keys)
 	}
-	h.queue.putBack(h.taken[len(answers):])
+	h.endBatch(len(answers))
+}
+
+// endBatch returns the parties to the queue that come after those answered.
+func (h *Host) endBatch(answered int) {
+	h.runner.batch.Reset()
+	h.queue.putBack(h.taken[answered:])
 	clear(h.taken)
-	return true
+	h.taken = h.taken[:0]
 }
 
 // endTiming queues the parties whose time has been checked. Their wait for that is no sign of a backlog.
@@ -155,8 +198,10 @@ func (h *Host) endTiming() {
 	}
 }
 
+func (h *Host) fenced(a arrival) bool { return h.leader.Draft.FencedLost(a.Home) }
+
 func (h *Host) dropIfFenced(a arrival) bool {
-	fenced := h.leader.Draft.FencedLost(a.Home)
+	fenced := h.fenced(a)
 	if fenced {
 		h.dequeue(a)
 	}
@@ -180,9 +225,9 @@ func (h *Host) reply(a arrival, answer *answer, keys []object.Key) {
 	h.leader.Do(shelf.Change{Served: served})
 
 	m := h.message(served)
-	m.Used, m.Waited = answer.used, h.env.Now-a.at+h.env.Delay
+	m.Used, m.Waited = answer.used, h.round-a.at+h.env.Delay
 	if a.Traced {
-		m.Steps = []wire.Step{{Stage: wire.Queued, Proxy: h.env.Self, At: a.at}, h.env.Step(wire.Running), h.env.Step(wire.Committing)}
+		m.Steps = []wire.Step{{Stage: wire.Queued, Proxy: h.env.Self, At: a.at}, {Stage: wire.Running, Proxy: h.env.Self, At: h.round}, h.env.Step(wire.Committing)}
 	}
 	leaving := func(at time.Duration) wire.Message {
 		if m.Steps != nil {

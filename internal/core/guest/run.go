@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/budget"
 	"github.com/halden-market/fletch/internal/core/custody"
 	"github.com/halden-market/fletch/internal/core/env"
@@ -43,7 +44,9 @@ type runner struct {
 	venue     Venue
 	batch     *timeshare.Batch
 
-	// The rest is the round's, and kept only for its memory.
+	// The rest is the batch's, and kept only for its memory.
+	begunAt time.Duration
+	revoked atlas.Version      // the draft's, by then
 	places  map[object.Key]int // in objects, or unavailable
 	objects []hosted
 	keys    []object.Key // of those
@@ -108,9 +111,20 @@ func usesTime(g *wire.Guest, module *procedure.Module) bool {
 	return g.Scheduled || module != nil && module.TakesContext(g.Op.Call.Function)
 }
 
-// run answers the first of some parties, for as long as the round has time, and lists the objects that they have used.
-func (r *runner) run(parties []arrival) ([]answer, []object.Key) {
-	r.begin(parties)
+// current reports whether the batch would give the same results if it began now, but for the time that its calls are told.
+func (r *runner) current() bool {
+	for i := range r.objects {
+		o := &r.objects[i]
+		if o.Object, _ = r.usable(r.keys[i]); o.Object == nil || o.Version != r.batch.Value(o.slot).Version {
+			return false
+		}
+		o.fed = r.leader.Draft.Feeding.Has(o.Key)
+	}
+	return r.batch.Len() == 0 || r.open() && r.leader.Draft.Revoked == r.revoked
+}
+
+// collect answers the first parties of a current batch, for as long as the round has time, and lists the objects that they have used.
+func (r *runner) collect(parties []arrival) ([]answer, []object.Key) {
 	uses, admitted := r.uses, r.admitted
 	for i, a := range parties {
 		if i > 0 && r.scheduler.RoundFull() {
@@ -138,7 +152,6 @@ func (r *runner) run(parties []arrival) ([]answer, []object.Key) {
 			r.leader.WriteVersion(o.Object, last)
 		}
 	}
-	r.batch.Reset()
 	if len(r.keys) > 0 {
 		r.leader.Union(r.keys)
 	}
@@ -151,6 +164,7 @@ func (r *runner) begin(parties []arrival) {
 	clear(r.objects)
 	clear(r.answers)
 	r.objects, r.keys, r.uses, r.admitted, r.answers = r.objects[:0], r.keys[:0], r.uses[:0], r.admitted[:0], r.answers[:0]
+	r.begunAt, r.revoked = r.env.Now, r.leader.Draft.Revoked
 	open := r.open()
 	for _, a := range parties {
 		var wall object.Millis
@@ -222,13 +236,21 @@ func (r *runner) place(key object.Key) int {
 		return at
 	}
 	at = unavailable
-	if o, rate := r.venue.Available(key); o != nil && o.Exists() && o.Version >= r.env.View.Restore.Floor {
+	if o, rate := r.usable(key); o != nil {
 		at = len(r.objects)
 		r.objects = append(r.objects, hosted{Object: o, rate: rate, slot: r.batch.Slot(o.Visible()), fed: r.leader.Draft.Feeding.Has(key)})
 		r.keys = append(r.keys, key)
 	}
 	r.places[key] = at
 	return at
+}
+
+// usable is like Venue.Available, but for objects that exist.
+func (r *runner) usable(key object.Key) (o *object.Object, rate float32) {
+	if o, rate = r.venue.Available(key); o == nil || !o.Exists() || o.Version < r.env.View.Restore.Floor {
+		return nil, 0
+	}
+	return o, rate
 }
 
 // finish makes the reply to a guest of the last party. Uses are the places of its objects here.
@@ -276,5 +298,5 @@ func (r *runner) finish(a arrival, g *wire.Guest, uses []int, result *timeshare.
 		source.Pinned = fedAtHome
 		r.leader.Publish(source, fedHere)
 	}
-	r.venue.Hosted(g, &result.Effects, a.Home, r.env.Now-a.at)
+	r.venue.Hosted(g, &result.Effects, a.Home, r.begunAt-a.at)
 }

@@ -33,7 +33,7 @@ func (q *workQueue) take(from object.ProxyID, m wire.KeyRouted) {
 func TestAFloodIsSpreadOverRoundsInOrderAndWithoutDuplicates(t *testing.T) {
 	worker := &recorder{}
 	q := workQueue{env: newFixture().Env, worker: worker}
-	q.beginRound()
+	q.beginRound(false)
 	var want []uint64
 	for id := range uint64(roundWork + 10) {
 		q.take(3, request(id))
@@ -44,7 +44,7 @@ func TestAFloodIsSpreadOverRoundsInOrderAndWithoutDuplicates(t *testing.T) {
 	if len(worker.done) != roundWork {
 		t.Errorf("the first round did %d", len(worker.done))
 	}
-	q.beginRound()
+	q.beginRound(false)
 	q.drain()
 	if !slices.Equal(worker.done, want) {
 		t.Errorf("the second round did %v", worker.done[roundWork:])
@@ -74,7 +74,7 @@ func TestOtherObjectsDoNotWaitBehindHotOnes(t *testing.T) {
 			r.Route.Hot = floodIsHot != (id == other)
 			q.take(3, r)
 		}
-		q.beginRound()
+		q.beginRound(false)
 		q.drain()
 		if !slices.Contains(worker.done[:2], other) {
 			t.Errorf("the round began with %v", worker.done[:2])
@@ -96,7 +96,7 @@ func TestAHigherPriorityPassesOnlyWhatHasNotWaitedLong(t *testing.T) {
 	arrive(4, object.Normal)
 	arrive(2, object.High)
 	arrive(3, object.High)
-	q.beginRound()
+	q.beginRound(false)
 	q.drain()
 	if !slices.Equal(worker.done, []uint64{1, 2, 3, 4, 5}) {
 		t.Errorf("the order was %v", worker.done)
@@ -117,7 +117,7 @@ func TestOtherCallersPassAFloodUnlessTheirPriorityIsLower(t *testing.T) {
 		r.Op.Caller, r.Route.Priority = caller, priority
 		q.take(3, r)
 	}
-	q.beginRound()
+	q.beginRound(false)
 	arrive(1, 0, object.Normal)
 	arrive(2, 7, object.Normal)
 	arrive(3, 0, object.Normal)
@@ -133,7 +133,7 @@ func TestARoundTakesMoreReadsThanWrites(t *testing.T) {
 	worker := &recorder{}
 	q := workQueue{env: newFixture().Env, worker: worker}
 	const fit = roundWork * int(admission.WriteCost/admission.ReadCost)
-	q.beginRound()
+	q.beginRound(false)
 	for id := range uint64(fit + 1) {
 		q.take(3, &wire.Read{ReplyTo: wire.ReplyTo{RequestID: id}})
 	}
@@ -147,7 +147,7 @@ func TestMessagesThatWereParkedGoFirst(t *testing.T) {
 	q := workQueue{env: newFixture().Env, worker: worker}
 	q.take(3, request(2))
 	q.readmit([]parkedMessage{{from: 3, message: request(1)}})
-	q.beginRound()
+	q.beginRound(false)
 	q.drain()
 	if !slices.Equal(worker.done, []uint64{1, 2}) {
 		t.Errorf("the order was %v", worker.done)
@@ -167,7 +167,7 @@ func TestOnlyRequestsThatNobodyWaitsForAreDropped(t *testing.T) {
 	if q.wait() <= long {
 		t.Errorf("the longest wait is %v", q.wait())
 	}
-	q.beginRound()
+	q.beginRound(false)
 	q.drain()
 	if !slices.Equal(worker.done, []uint64{1}) {
 		t.Errorf("it did %v", worker.done)
@@ -232,7 +232,7 @@ func TestCheckoutsPassAnyBacklogOfHoldsWithoutStarvingIt(t *testing.T) {
 		}
 		q.env.Now += 5 * admission.Step
 	}
-	q.beginRound()
+	q.beginRound(false)
 	q.drain()
 	holds := slices.DeleteFunc(slices.Clone(worker.done), func(id uint64) bool { return id >= each })
 	if len(worker.done) != roundWork || len(holds) != roundWork/8 || !slices.IsSorted(holds) {
