@@ -115,7 +115,6 @@ type operand struct {
 }
 
 func makeOperand(t *testing.T, m *machine, i int) operand {
-	m.meter.pool = dictPool{}
 	m.meter.forget()
 	m.meter.reset(0, nil, MaxTime)
 	value, err := starlark.Call(&m.meter.thread, m.procedures[fmt.Sprint("make", i)], nil, nil)
@@ -157,7 +156,6 @@ func firstOverrun(t *testing.T, m *machine, f form, used Clock) string {
 func costOfAStep(m *machine, a, b operand, used Clock) (took time.Duration, bytes uint64) {
 	const overhead = 2000 // steps
 	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	m.meter.pool = dictPool{}
 	m.meter.forget()
 	m.meter.reset(max(a.widest, b.widest), nil, 4*time.Millisecond)
 	metrics.Read(allocated)
