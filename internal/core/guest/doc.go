@@ -27,6 +27,9 @@
 // recalls its parties: the host declines them, unless it has served them. A leader takes no reply
 // to a number that it has not seen commit, since a later leader may have used that for other calls.
 //
+// A swamped host starts a batch of calls in one round, and takes its results in the next. Until then it has no effect,
+// and it runs again unless its objects, and all else that admitted its calls, are as they were (runner.current).
+//
 // Nothing deadlocks, since a host waits for no object: it declines a call that lacks one.
 // A call that finds keys as it runs brings those that an earlier run has found, and is declined unless it finds just the same.
 //

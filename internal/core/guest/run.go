@@ -2,7 +2,6 @@ package guest
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
@@ -56,6 +55,7 @@ type runner struct {
 	answers  []answer
 	slots    []timeshare.Slot
 	reply    shelf.Reply
+	versions [object.MaxKeys]object.Version // of its outcome
 	encoded  []byte
 }
 
@@ -263,7 +263,7 @@ func (r *runner) finish(a arrival, g *wire.Guest, uses []int, result *timeshare.
 	answer.ran++
 	followup.Stamp(r.env, outcome.FollowUps, g.ByUser)
 	r.reply.Outcome = outcome
-	outcome.Versions = slices.Grow(outcome.Versions[:0], len(g.Op.Keys))
+	outcome.Versions = r.versions[:0]
 
 	var fedHere []custody.Put
 	var fedAtHome []shelf.Written
