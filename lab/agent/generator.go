@@ -270,10 +270,13 @@ func (w *work) finish(err error) {
 // warm opens as many connections as each proxy's shoppers will use if a usual
 // operation takes 50 ms, and one of a sale 300 ms. With TLS a new one is costly, and real
 // shoppers have theirs already. So there are enough for a hiccup of a second, as far as files allow.
+// Streams need no files, so HTTP/2 gets enough for a whole surge to hang.
 func (w *work) warm() error {
 	const strays = 0.2 // of a proxy's operations may go to the others of its region
-	hiccup := 0.0
-	if w.plan.TLS {
+	hiccup, room := 0.0, w.limit*3/4
+	if w.plan.HTTP2 {
+		hiccup, room = 5, mostSharedAttempts
+	} else if w.plan.TLS {
 		hiccup = 1
 	}
 	wanted, total := map[string]float64{}, 0.0
@@ -286,7 +289,6 @@ func (w *work) warm() error {
 		}
 		total += n * (1 + strays)
 	}
-	room := w.limit * 3 / 4
 	least := min(8, room/max(len(wanted), 1))
 	scale := min(1, float64(room-least*len(wanted))/(total+1))
 	var all errgroup.Group

@@ -86,13 +86,14 @@ func (c *Client) AttemptUntil(ctx context.Context, url string, op *workload.Op, 
 }
 
 func (c *Client) attemptOnTrunk(ctx context.Context, p *pool, op *workload.Op, sending func(queued time.Duration)) load.Reply {
+	asked := time.Now()
 	t, err := p.reserveStream(ctx)
 	if err != nil {
 		return failure(object.Unavailable, err)
 	}
-	sending(0)
 	var scratch [1024]byte
 	sent := time.Now()
+	sending(sent.Sub(asked))
 	s, err := t.exchange(ctx, c.write(scratch[:0], p.host, op))
 	if errors.Is(err, errNotTaken) {
 		return failure(object.Unavailable, err)

@@ -228,10 +228,11 @@ func (t *trunk) fail(err error) {
 	_ = t.Close()
 }
 
-// trunks are those to one proxy. The first that has room is used, so that requests share packets.
+// trunks are those to one proxy. One is used for as long as it has room, so that requests share packets, and then the next.
 type trunks struct {
-	mu   sync.Mutex
-	open []*trunk
+	mu      sync.Mutex
+	open    []*trunk
+	current int
 	// dial is the one under way, if any.
 	dial *dial
 }
@@ -263,12 +264,14 @@ func (p *pool) reserveOrDial() (*trunk, *dial) {
 	all := &p.trunks
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for i := 0; i < len(all.open); i++ {
-		if reserved, failed := all.open[i].reserve(); reserved {
-			return all.open[i], nil
+	for range len(all.open) {
+		all.current %= len(all.open)
+		if reserved, failed := all.open[all.current].reserve(); reserved {
+			return all.open[all.current], nil
 		} else if failed {
-			all.open = slices.Delete(all.open, i, i+1)
-			i--
+			all.open = slices.Delete(all.open, all.current, all.current+1)
+		} else {
+			all.current++
 		}
 	}
 	if all.dial == nil {
