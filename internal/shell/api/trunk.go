@@ -46,12 +46,17 @@ type trunk struct {
 	flushDue, flushing bool
 }
 
-// serveTrunk returns once the connection has ended.
-func (s *Server) serveTrunk(c *conn) {
+func (s *Server) newTrunk(c *conn) *trunk {
 	t := &trunk{server: s, conn: c, watch: rawio.WatchOf(c.Socket.Conn), stepped: make(chan error, 1), paidAt: time.Now()}
 	t.h2 = h2.NewConn(t, headBytes, admit.SmallBody)
 	t.input, t.flushJob = make([]byte, 0, h2.InputBytes), t.flush
 	c.Socket.Duplex, c.Socket.Patience = true, c.patience
+	return t
+}
+
+// serveTrunk returns once the connection has ended.
+func (s *Server) serveTrunk(c *conn) {
+	t := s.newTrunk(c)
 	defer t.close()
 	for t.isWanted() {
 		t.cutStalled()

@@ -18,9 +18,8 @@ const (
 func appendFields(block []byte, status int, lines []byte) []byte {
 	block = strconv.AppendInt(append(block, noTable, statusField, 3), int64(status), 10)
 	for line := range bytes.Lines(lines) {
-		name, value, isField := bytes.Cut(bytes.TrimRight(line, "\r\n"), []byte(": "))
-		if isField && string(name) != "Connection" {
-			block = AppendField(block, name, value)
+		if colon := bytes.IndexByte(line, ':'); colon > 0 && string(line[:colon]) != "Connection" {
+			block = AppendField(block, line[:colon], line[colon+len(": "):len(line)-len("\r\n")])
 		}
 	}
 	return block

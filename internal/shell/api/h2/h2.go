@@ -14,7 +14,6 @@ import (
 	"slices"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -47,11 +46,12 @@ type Host interface {
 //
 // Invariant: a granted stream is in streams until it is taken back, and in unsent exactly while it is sending.
 type Conn struct {
-	host             Host
-	maxHead, maxBody int
-	framer           *http2.Framer
-	source           bytes.Reader
-	output, written  bytes.Buffer
+	host            Host
+	maxBody         int
+	head            *head
+	framer          *http2.Framer
+	source          bytes.Reader
+	output, written bytes.Buffer
 
 	greeted, leaving bool
 	streams          map[uint32]*Stream
@@ -65,11 +65,10 @@ type Conn struct {
 
 // NewConn takes the longest head and body that are passed on. It has output at once.
 func NewConn(host Host, maxHead, maxBody int) *Conn {
-	c := &Conn{host: host, maxHead: maxHead, maxBody: maxBody, streams: map[uint32]*Stream{}, window: firstWindow, streamWindow: firstWindow}
+	c := &Conn{host: host, head: newHead(maxHead), maxBody: maxBody, streams: map[uint32]*Stream{}, window: firstWindow, streamWindow: firstWindow}
 	c.framer = http2.NewFramer(&c.output, &c.source)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrame)
-	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(4096, nil), InputBytes
 	// The framer writes to memory, and is given only valid frames. So here and below it cannot fail.
 	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: MaxStreams})
 	_ = c.framer.WriteWindowUpdate(0, inputWindow-firstWindow)
@@ -128,18 +127,12 @@ func wholeFrames(input []byte) (length int) {
 
 func (c *Conn) read() (*Stream, error) {
 	frame, err := c.framer.ReadFrame()
-	// Only an error with a cause follows a header block that was decoded. After one that was skipped, the two
-	// tables of headers would differ, and a request could be given the token of another.
-	if bad, is := errors.AsType[http2.StreamError](err); is && bad.Cause != nil {
-		c.lastID = max(c.lastID, bad.StreamID)
-		c.refuse(bad.StreamID, bad.Code)
-		return nil, nil
+	if err != nil {
+		return nil, err
 	}
 	switch f := frame.(type) {
-	case *http2.MetaHeadersFrame:
-		if err == nil {
-			return c.takeHead(f)
-		}
+	case *http2.HeadersFrame:
+		return c.takeHead(f)
 	case *http2.DataFrame:
 		return c.takeData(f), nil
 	case *http2.RSTStreamFrame:

@@ -100,6 +100,15 @@ func TestARequestIsPassedOnOnlyIfItCanMeanOneThing(t *testing.T) {
 		{"", nil, ""},
 		{"/a", []string{"via", "b\r\nIf-Match: 1"}, ""},
 		{"/a", []string{"a: b", "c"}, ""},
+		{"/a", []string{"via", "b\nIf-Match: 1"}, ""},
+		{"/a", []string{"via", "b\rIf-Match: 1"}, ""},
+		{"/a", []string{"via", "b\x00"}, ""},
+		{"/a\r\nIf-Match:1", nil, ""},
+		{"/a", []string{"Transfer-Encoding", "chunked"}, ""},
+		{"/a", []string{"", "b"}, ""},
+		{"/a", []string{":path", "/b"}, ""},
+		{"/a", []string{":status", "200"}, ""},
+		{"/a", []string{"via", "b", ":scheme", "https"}, ""},
 	} {
 		p, got := newPeer(), ""
 		p.head(1, false, c.path, c.headers...)

@@ -3,9 +3,7 @@ package h2
 import (
 	"net/http"
 	"strconv"
-	"strings"
 
-	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 )
 
@@ -56,10 +54,17 @@ func (s *Stream) Request() (text []byte, whole bool) { return s.head, !s.tooLarg
 // Abandoned reports whether nobody will hear its answer.
 func (s *Stream) Abandoned() bool { return s.abandoned }
 
-func (c *Conn) takeHead(f *http2.MetaHeadersFrame) (*Stream, error) {
+func (c *Conn) takeHead(f *http2.HeadersFrame) (*Stream, error) {
+	if err := c.head.read(f, c.framer); err != nil {
+		return nil, err
+	}
 	switch s := c.streams[f.StreamID]; {
 	case f.StreamID%2 == 0:
 		return nil, http2.ConnectionError(http2.ErrCodeProtocol)
+	case c.head.malformed:
+		c.lastID = max(c.lastID, f.StreamID)
+		c.refuse(f.StreamID, http2.ErrCodeProtocol)
+		return nil, nil
 	case s != nil && s.stage == receiving && f.StreamEnded(): // trailers, which mean nothing here
 		return c.finish(s), nil
 	case f.StreamID <= c.lastID:
@@ -78,13 +83,15 @@ func (c *Conn) takeHead(f *http2.MetaHeadersFrame) (*Stream, error) {
 		c.refuse(f.StreamID, http2.ErrCodeRefusedStream)
 		return nil, nil
 	}
-	s.id, s.stage, s.announced = f.StreamID, receiving, -1
+	s.id, s.stage, s.announced = f.StreamID, receiving, c.head.announced
 	c.streams[s.id] = s
-	if !s.translate(f, c.maxHead) {
+	if !c.head.asksSomething() {
 		c.refuse(s.id, http2.ErrCodeProtocol)
 		return nil, nil
 	}
-	if s.tooLarge = s.tooLarge || f.Truncated || s.announced > c.maxBody; s.tooLarge {
+	text, whole := c.head.appendTo(s.head)
+	s.head, s.headOnly = text, c.head.pseudo[method] == http.MethodHead
+	if s.tooLarge = !whole || s.announced > c.maxBody; s.tooLarge {
 		s.stage, s.ended = served, f.StreamEnded()
 		return s, nil
 	}
@@ -92,49 +99,6 @@ func (c *Conn) takeHead(f *http2.MetaHeadersFrame) (*Stream, error) {
 		return c.finish(s), nil
 	}
 	return nil, nil
-}
-
-// lengthLine is room for what finish adds to a head.
-const lengthLine = len("Content-Length: 1000000\r\n\r\n")
-
-// translate writes all of a head but its length, and reports whether it is well formed.
-// The framer has checked that names are tokens, and that no value has a line break.
-func (s *Stream) translate(f *http2.MetaHeadersFrame, most int) bool {
-	write := func(parts ...string) {
-		for _, part := range parts {
-			if s.tooLarge = s.tooLarge || len(s.head)+len(part)+lengthLine > most; !s.tooLarge {
-				s.head = append(s.head, part...)
-			}
-		}
-	}
-	method, path, host := f.PseudoValue("method"), f.PseudoValue("path"), f.PseudoValue("authority")
-	if !httpguts.ValidHeaderFieldName(method) || path == "" || strings.ContainsAny(path, " \t") {
-		return false
-	}
-	s.headOnly = method == http.MethodHead
-	write(method, " ", path, " HTTP/1.1\r\n")
-	if host != "" {
-		write("Host: ", host, "\r\n")
-	}
-	for _, field := range f.RegularFields() {
-		switch field.Name {
-		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
-			return false
-		case "content-length":
-			length, err := strconv.ParseUint(field.Value, 10, 31)
-			if err != nil || s.announced >= 0 {
-				return false
-			}
-			s.announced = int(length)
-		case "host":
-			if host == "" {
-				write("Host: ", field.Value, "\r\n")
-			}
-		default:
-			write(field.Name, ": ", field.Value, "\r\n")
-		}
-	}
-	return true
 }
 
 func (c *Conn) takeData(f *http2.DataFrame) *Stream {
