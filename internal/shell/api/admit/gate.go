@@ -237,9 +237,10 @@ func (g *Gate[T]) Enters(read *Step[T], now time.Duration) bool {
 
 // TurnsAway reports whether a request that a step has read is to be refused in that step, which is cheapest. If not, it is to Wait.
 func (g *Gate[T]) TurnsAway(read *Step[T], claim Claim, now time.Duration) (retryAfter time.Duration, refused bool) {
-	// A buyer who has been found among the unread is worth a start for as long as her client sends no copy.
-	inTime := !isStale(read.Since, now) || claim.Priority == object.High && now-read.Since < admission.Patience-shortWait
-	if inTime && g.lines[g.lineOf(claim)].hasPlaceFor(claim.Caller) {
+	// A buyer who has been found among the unread is worth a start for as long as her client sends no copy, unless a later one would lose it.
+	l := &g.lines[g.lineOf(claim)]
+	inTime := !isStale(read.Since, now) || claim.Priority == object.High && now-read.Since < admission.Patience-shortWait && !l.isFull(now)
+	if inTime && l.hasPlaceFor(claim.Caller, now) {
 		return 0, false
 	}
 	return g.refuse(claim, now), true
@@ -284,7 +285,9 @@ func (g *Gate[T]) expire(now time.Duration) {
 		g.deadlines.Delete(t)
 		l := &g.lines[t.line]
 		l.remove(t)
-		l.full = l.full || isStale(t.since, now) // a short timeout is no sign of that
+		if isStale(t.since, now) { // a short timeout is no sign of a full line
+			l.overflow(now)
+		}
 		g.queues[Refuse] = append(g.queues[Refuse], Step[T]{Task: Refuse, Visitor: t.visitor, Since: t.since, RetryAfter: g.refuse(t.claim, now)})
 	}
 }

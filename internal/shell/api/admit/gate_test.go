@@ -197,6 +197,24 @@ func TestSlicesShrinkWhilePollsAreLongAndThenReturn(t *testing.T) {
 	}
 }
 
+// A trunk brings its requests in bursts, between which a short line runs empty.
+func TestAFullLineStaysShortThoughItRunsEmpty(t *testing.T) {
+	m := newModel(t)
+	m.reading, m.answering = time.Microsecond, time.Microsecond
+	var last *stream
+	for range 20 {
+		last = crowd(shoppers, 0)
+		for range 1000 {
+			m.arrive(last)
+		}
+		m.play(GatePatience*3/4, last)
+	}
+	m.play(time.Second)
+	if slow := last.count(func(g *guest) bool { return g.told-g.came > 2*shortWait }); slow > 0 || last.started() == 0 {
+		t.Errorf("of the last burst %d have started, and %d were told late", last.started(), slow)
+	}
+}
+
 func TestOnASmallPartOfACoreASurgeIsStillRefusedInTime(t *testing.T) {
 	m := newModel(t)
 	m.gate.ration = 0.2

@@ -37,13 +37,13 @@ func orderedBy[T any](key func(*ticket[T]) int64) *btree.BTreeG[*ticket[T]] {
 // ahead as its caller has waiting. The zero value is empty.
 //
 // A refusal costs its client a second or more, so the backlog of a stall is left to wait. But once a request has waited in
-// vain, the line is full until it has caught up. It then takes only as many as it starts in shortWait. The others are refused
-// as they are read, so that they hold no connection, and their clients open no more.
+// vain, the line is full until it has refused nobody for as long as one may wait. It then takes only as many as it starts in
+// shortWait. The others are refused as they are read, so that they hold no connection, and their clients open no more.
 type line[T any] struct {
-	tickets *btree.BTreeG[*ticket[T]] // by round
-	waiting map[object.Caller]int     // the weight of each caller's
-	round   int64
-	full    bool
+	tickets   *btree.BTreeG[*ticket[T]] // by round
+	waiting   map[object.Caller]int     // the weight of each caller's
+	round     int64
+	fullUntil time.Duration
 
 	// So many have started in span, which counts only the time in which some waited, up to countedAt.
 	started         int
@@ -57,15 +57,22 @@ func (l *line[T]) len() int {
 	return l.tickets.Len()
 }
 
-func (l *line[T]) hasPlaceFor(caller object.Caller) bool {
+func (l *line[T]) hasPlaceFor(caller object.Caller, now time.Duration) bool {
 	places := mostPlaces
-	if l.full {
+	if l.isFull(now) {
 		places = min(max(int(time.Duration(l.started)*shortWait/max(l.span, shortWait)), fewestPlaces), mostPlaces)
 	}
 	has := len(l.waiting) < places && l.waiting[caller] < places
-	l.full = l.full || !has
+	if !has {
+		l.overflow(now)
+	}
 	return has
 }
+
+// overflow notes a request that has waited in vain, or has found no place.
+func (l *line[T]) overflow(now time.Duration) { l.fullUntil = now + GatePatience }
+
+func (l *line[T]) isFull(now time.Duration) bool { return now < l.fullUntil }
 
 func (l *line[T]) add(t *ticket[T], now time.Duration) {
 	if l.tickets == nil {
@@ -92,7 +99,6 @@ func (l *line[T]) start(now time.Duration) *ticket[T] {
 	t, _ := l.tickets.Min()
 	l.remove(t)
 	l.round = t.round
-	l.full = l.full && l.len() > 0
 	l.started++
 	l.span += min(now-l.countedAt, GatePatience)
 	l.countedAt = now
