@@ -174,8 +174,10 @@ func (*fake) Complete() bool { return true }
 func (*fake) Freshness() node.Freshness       { return node.CaughtUp }
 func (f *fake) SpendSpare(time.Duration) bool { return false }
 
+func (f *fake) Overflows() bool          { return false }
 func (f *fake) Diverts() bool            { return false }
 func (f *fake) Prove(time.Duration) bool { return true }
+func (f *fake) NoteCrowd(time.Duration)  {}
 func (f *fake) Hurry()                   {}
 func (f *fake) Ration() float64          { return 0 }
 func (f *fake) AwaitRound()              {}

@@ -92,6 +92,15 @@ func TestAtAFullHolderBuyersAreWellAheadOfOthers(t *testing.T) {
 	}
 }
 
+func TestAFullProxySendsThoseWhomItRefusesToAnIdleNeighbour(t *testing.T) {
+	isLong(t)
+	const crowd = `"seconds": 3, "sales": [{"rate": 1800, "blocks": 1, "proxies": 1, "mix": {"read_cart": 2, "edit_cart": 1}}]`
+	p := playPhases(t, Config{Slowdown: 15.6}, 50, 3, crowd, crowd)[1]
+	if p.Retries == 0 || p.Throttled > p.Retries/4 || p.Over1sShare > 0.2 {
+		t.Errorf("%.0f%% of the operations wait over a second, and %d of %d retries follow a 429", 100*p.Over1sShare, p.Throttled, p.Retries)
+	}
+}
+
 func TestTooManyBasketsOfDistantEventsLeaveTheThroughputAsItWas(t *testing.T) {
 	isLong(t)
 	const baskets = `"remote": 0.8, "cross_event": 0.5, "checkout_blocks": [2, 2], "mix": {"checkout": 1}`

@@ -23,13 +23,15 @@ const readCost, refusalCost = 13 * us, 16 * us
 // gatekeeper stands in for the API's, with the same gate. Its alarm waits behind all that the shell has
 // yet to read, and a poll ends when the next round begins after that.
 type gatekeeper struct {
-	process *process
-	gate    admit.Gate[*attempt]
-	polling bool
-	rang    bool                   // the alarm of that poll has been read
-	diverts bool                   // see node.Output
-	modules map[string]compiled    // by name
-	known   map[object.Caller]bool // the users whose tokens it has checked
+	process      *process
+	gate         admit.Gate[*attempt]
+	polling      bool
+	crowdedUntil time.Duration
+	rang         bool // the alarm of that poll has been read
+	// These are those of node.Output.
+	diverts, overflows bool
+	modules            map[string]compiled    // by name
+	known              map[object.Caller]bool // the users whose tokens it has checked
 }
 
 type compiled struct {
@@ -87,6 +89,9 @@ func (k *gatekeeper) work() {
 	p := k.process
 	if k.rang {
 		k.polling, k.rang = false, false
+		if k.gate.Crowded() {
+			k.crowdedUntil = p.region.now + admit.GatePatience
+		}
 		k.gate.Polled(p.region.now)
 	}
 	for {
@@ -150,7 +155,7 @@ func (k *gatekeeper) start(a *attempt) {
 
 func (k *gatekeeper) refuse(a *attempt, retryAfter time.Duration) {
 	k.process.processor.inShell(inRequests, refusalCost)
-	if k.diverts {
+	if k.diverts || k.overflows {
 		k.process.answer(a, diversion)
 	} else {
 		k.process.answer(a, node.Answer{Outcome: object.Outcome{Status: object.Overloaded, Detail: admit.GateFull}, RetryAfter: retryAfter})

@@ -12,7 +12,7 @@ import (
 const Stopping = "this proxy is stopping; use another"
 
 // Diverting is the detail of a refusal by a proxy that is slow, or needs all its time for the operations that others send it.
-const Diverting = "this proxy has a slow disk, is starved, or holds objects that take all its time; use another"
+const Diverting = "this proxy has a slow disk, is starved or full, or holds objects that take all its time; use another"
 
 func refusal(status object.Status, format string, args ...any) *object.Outcome {
 	return &object.Outcome{Status: status, Detail: fmt.Sprintf(format, args...)}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"hash/maphash"
 	"time"
@@ -84,13 +85,13 @@ func (s *Server) checkNewToken(x *exchange) *problem.Problem {
 
 // admit lets a handler have a request in its turn, or refuses it.
 func (s *Server) admit(x *exchange, handle handler) *problem.Problem {
-	if p := s.diversion(x); p != nil {
+	if p := x.diversion(s.backend.Diverts()); p != nil {
 		return p
 	}
 	if !x.passed {
 		began := time.Now()
 		if retryAfter, refused := s.gate.Pass(s.claimOf(x), x.Timeout); refused {
-			return x.refusalAtGate(retryAfter)
+			return s.overflow(x, retryAfter)
 		}
 		x.passed, x.Waited = true, time.Since(began)
 		x.Timeout = max(x.Timeout-x.Waited, time.Millisecond)
@@ -102,10 +103,15 @@ func (s *Server) admit(x *exchange, handle handler) *problem.Problem {
 	return handle(x)
 }
 
-// diversion is the refusal of a proxy that diverts its clients. It must refuse all of them alike, since any other
-// answer tells a client or a balancer that it is back. Only one that has nowhere else to go may stay.
-func (s *Server) diversion(x *exchange) *problem.Problem {
-	if !s.backend.Diverts() || len(x.header("Fletch-Last-Resort")) > 0 {
+// overflow answers a request for which the gate has no room. A turn here is of no use while a neighbour is idle.
+func (s *Server) overflow(x *exchange, retryAfter time.Duration) *problem.Problem {
+	return cmp.Or(x.diversion(s.backend.Diverts() || s.backend.Overflows()), x.refusalAtGate(retryAfter))
+}
+
+// diversion is the refusal that sends a client elsewhere, if that is wanted. Only one that has nowhere else to go may stay.
+// A proxy that diverts must refuse all its clients alike, since any other answer tells a client or a balancer that it is back.
+func (x *exchange) diversion(wanted bool) *problem.Problem {
+	if !wanted || len(x.header("Fletch-Last-Resort")) > 0 {
 		return nil
 	}
 	if x.conn.token != "" {

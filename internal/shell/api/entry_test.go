@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bufio"
+	"net/http"
 	"testing"
 
 	"github.com/halden-market/fletch/client"
@@ -46,6 +48,25 @@ func TestAProxyThatDivertsRefusesOperationsAndNothingElse(t *testing.T) {
 	h.play(script{})
 	h.expect(h.send("GET /readyz", ""), 200, "")
 	h.expect(h.send("PUT /v1/objects/a", "1"), 200, "")
+}
+
+func TestOnlyThoseWhomTheGateRefusesAreSentToANeighbourWithRoom(t *testing.T) {
+	h := start(t, Config{})
+	h.play(script{overflows: true})
+	h.expect(h.send("PUT /v1/objects/a", "1"), 200, "")
+	h.expect(h.send("GET /readyz", ""), 200, "")
+
+	h.server.gate.Fill()
+	for _, c := range []struct {
+		header string
+		status int
+	}{{"Via: balancer", 503}, {"Fletch-Last-Resort: 1", 429}} {
+		waiting := h.knock("GET /v1/objects/a", c.header+"\r\n\r\n")
+		h.firstAtGate()
+		answer, err := http.ReadResponse(bufio.NewReader(waiting), nil)
+		must(t, err)
+		h.expect(readReply(t, answer), c.status, "")
+	}
 }
 
 func TestAClientThatKnowsOnlyAProxyThatDivertsIsServed(t *testing.T) {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/halden-market/fletch/internal/shell/api/admit"
@@ -50,7 +49,7 @@ func (p *passage) resume(d *desk, v *admit.Visit) {
 	d.parse(p.server, p.conn, p.text) // it has been parsed before
 	x := p.newExchange(d)
 	x.Arrived = p.conn.began
-	x.Waited = time.Since(x.Arrived)
+	x.Waited = max(v.Waited, time.Since(x.Arrived))
 	if v.Task == admit.Start {
 		p.start(d, x)
 	} else {
@@ -98,7 +97,7 @@ func (p *passage) refuse(d *desk, x *exchange, retryAfter time.Duration) {
 	p.conn.Socket.StopTiming()
 	s.allowOrigin(x)
 	_ = x.parsePriority() // for the metrics
-	p.send(d, x, cmp.Or(s.diversion(x), x.refusalAtGate(retryAfter)))
+	p.send(d, x, s.overflow(x, retryAfter))
 }
 
 // answer is the job that follows the core's reply.

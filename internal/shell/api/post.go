@@ -165,7 +165,11 @@ func (p *post) read(d *desk, v *admit.Visit) {
 		return
 	}
 	if s.gate.Enters(v) {
-		p.start(d, p.newExchange(d))
+		x := p.newExchange(d)
+		if v.Waited > admit.Leeway {
+			x.Waited = v.Waited
+		}
+		p.start(d, x)
 	} else {
 		p.queue(d, v)
 	}

@@ -57,3 +57,19 @@ func TestTheWaitAtTheGateCountsAgainstTheTimeout(t *testing.T) {
 		t.Errorf("the core was given %v", h.timeout)
 	}
 }
+
+func TestTheTimeThatARequestLayUnreadCountsAgainstItsTimeout(t *testing.T) {
+	h := start(t, Config{})
+	h.server.gate.Fill()
+	c := h.knock("PUT /v1/objects/a", "Fletch-Timeout: 60s\r\nContent-Length: 1\r\n\r\n1")
+	h.server.gate.Skip(10 * time.Second)
+	h.server.gate.TellFirst(admit.Start)
+	answer, err := http.ReadResponse(bufio.NewReader(c), nil)
+	must(t, err)
+	h.expect(readReply(t, answer), 200, "")
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.timeout > 50*time.Second {
+		t.Errorf("the core was given %v", h.timeout)
+	}
+}

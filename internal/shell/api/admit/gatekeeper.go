@@ -17,6 +17,8 @@ type Visitor interface {
 // Visit is a visitor's step, for as long as that lasts.
 type Visit struct {
 	Step[Visitor]
+	// Waited is the time since the gate heard of it, whether it has been read meanwhile or not.
+	Waited time.Duration
 	// cost is added to the time that it is seen to take, for work that it leaves to another goroutine.
 	cost    time.Duration
 	byClerk bool
@@ -33,6 +35,8 @@ type Core interface {
 	AwaitRound()
 	// Hurry ends the core's rest between two rounds. It does not block.
 	Hurry()
+	// NoteCrowd says that the proxy has no room for others' clients, for some time. It does not block.
+	NoteCrowd(time.Duration)
 	// SpendSpare takes some time out of the rest that the core is having, and reports whether there was that much.
 	SpendSpare(time.Duration) bool
 	// Ration is how many cores the proxy gets, if it wants more. Otherwise it is 0.
@@ -201,7 +205,7 @@ func (k *Gatekeeper) step() {
 		k.mu.Unlock()
 		return
 	}
-	v := &Visit{Step: step}
+	v := &Visit{Step: step, Waited: now - step.Since}
 	if s, sleeps := v.Visitor.(sleeper); sleeps {
 		v.cost = s.cost
 	}
@@ -300,6 +304,7 @@ func (k *Gatekeeper) rang() {
 	}
 	if k.gate.Crowded() {
 		k.crowdedUntil = k.now() + GatePatience
+		k.core.NoteCrowd(GatePatience)
 	}
 	k.polling, k.pressed = false, false
 	k.gate.ration = k.core.Ration()

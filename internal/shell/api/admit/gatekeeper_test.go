@@ -25,11 +25,12 @@ type helpers struct {
 
 func newHelpers() *helpers { return &helpers{round: func() {}, catchUp: func() {}, hurry: func() {}} }
 
-func (h *helpers) Do(job func())   { go job() }
-func (h *helpers) CatchUp()        { h.catchUp() }
-func (h *helpers) AwaitRound()     { h.round() }
-func (h *helpers) Hurry()          { h.hurry() }
-func (h *helpers) Ration() float64 { return h.ration }
+func (h *helpers) Do(job func())           { go job() }
+func (h *helpers) CatchUp()                { h.catchUp() }
+func (h *helpers) AwaitRound()             { h.round() }
+func (h *helpers) NoteCrowd(time.Duration) {}
+func (h *helpers) Hurry()                  { h.hurry() }
+func (h *helpers) Ration() float64         { return h.ration }
 
 func (h *helpers) SpendSpare(cost time.Duration) bool {
 	h.spare -= cost

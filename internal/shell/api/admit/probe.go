@@ -21,6 +21,13 @@ func (k *Gatekeeper) Crowd() {
 	k.crowdedUntil = k.now() + time.Hour
 }
 
+// Skip puts the gate's clock forward, as if all who are in line had first lain unread for some time.
+func (k *Gatekeeper) Skip(by time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.made = k.made.Add(-by)
+}
+
 // Waiting counts the requests in the gate's lines.
 func (k *Gatekeeper) Waiting() int {
 	k.mu.Lock()
@@ -37,7 +44,8 @@ func (k *Gatekeeper) TellFirst(task Task) (claim Claim, patience time.Duration, 
 	}
 	t, _ := k.gate.deadlines.PopMin()
 	k.gate.lines[t.line].remove(t)
-	k.crew.Do(func() { t.visitor.Take(&Visit{Step: Step[Visitor]{Task: task, Visitor: t.visitor}}) })
+	v := &Visit{Step: Step[Visitor]{Task: task, Visitor: t.visitor}, Waited: k.now() - t.since}
+	k.crew.Do(func() { t.visitor.Take(v) })
 	return t.claim, t.deadline - t.since, true
 }
 
