@@ -17,8 +17,18 @@ Each cell has the shelves in a run, and then the share of runs that strand any: 
 Every proxy holds a shelf, so 400 proxies need at least 80 sets of five voters. Copysets have just those, and still miss in every second run.
 
 ## Seeds
-The timed simulator played seeds 101 to 120 on 40 proxies, as [before](deaths-close-together.md#twenty-seeds-of-four-bad-days). Seeds 106, 107 and 116 stranded a shelf, as about 2.3 should.
-In the other 17, the worst p99 of a phase was 898 ms, and the longest checkout 1.2 s. In 106, the shelf served by itself 2 s after its voters were started, and the backlog was gone a second later.
+The timed simulator played these with checked histories, and a twentieth of each sale. Its timeline now names the shelves that a fault leaves without most of their voters.
+
+| | Seeds | That strand a shelf | The others' worst p99, and longest checkout |
+|---|---|---|---|
+| `sudden-tenth`, 10 regions of 4, `--scale 0.002` | 101 to 120 | 3: 106, 107 and 116 | 898 ms, 1.2 s |
+| those three, with `--replicas 7` | | none | 863 ms, 1.3 s |
+| `sudden-tenth`, 15 regions of 10, `--scale 0.004` | 201 to 204 | all 4, with one or two each | |
+| those four with `--replicas 7`, played only to 50 s | | 2. In 203 it was the sale's own shelf | |
+| `crash-waves`, 15 regions of 10 | 201 to 204 | none | 307 ms, 0.9 s |
+
+Every seed that missed the goal had a shelf that had lost most of its voters at one instant. In the five whose timelines we read, it served by itself 2 s after they were started, and the backlog was gone a second later.
+On 150 proxies, 0.4% to 2.9% of the phase's operations waited over a second.
 
 ## Why two voters cannot serve
 > A: three voters die. B: the other two are cut off for a moment, the three confirm a write to a client whose proxy is among the dead, and they die.

@@ -133,9 +133,26 @@ func (f *fault) do(victims []*member) {
 		f.hit(n)
 	}
 	f.say("%s %s", f.Do, strings.Join(f.names(), " "))
+	if f.benches() && f.Do != workload.Leave {
+		f.nameStranded()
+	}
 	f.over = !ends
 	if ends {
 		f.after(lasts, f.undo)
+	}
+}
+
+// nameStranded tells which shelves have most of their planned voters benched, so that a wait can be told from a fault of the core.
+func (c *cluster) nameStranded() {
+	benched := map[object.ProxyID]bool{}
+	for _, n := range c.members {
+		benched[n.identity.idIn(c.atlas)] = n.benched > 0
+	}
+	for _, s := range c.atlas.Shelves {
+		left := slices.DeleteFunc(slices.Clone(s.Voters), func(id object.ProxyID) bool { return benched[id] })
+		if !s.Ended() && len(left) <= len(s.Voters)/2 {
+			c.say("shelf %d of %s has %d voters of %d left", s.ID, c.atlas.Proxy(s.Home).Name, len(left), len(s.Voters))
+		}
 	}
 }
 
