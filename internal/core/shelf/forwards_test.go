@@ -10,19 +10,16 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-func TestForwardsAreOneOrderedMapHoweverManyTheyAre(t *testing.T) {
+func TestForwardsAreOneOrderedMap(t *testing.T) {
+	const many = 10_000
 	f := &New(1).Forwards
 	model, random := map[object.Key]object.Place{}, rand.New(rand.NewPCG(1, 2))
 	for _, setShare := range []float64{0.9, 0.5, 0.02} {
-		for n := range 4 * hashedForwards {
-			key := object.Key(strconv.Itoa(random.IntN(2 * hashedForwards)))
+		for n := range 4 * many {
+			key := object.Key(strconv.Itoa(random.IntN(2 * many)))
 			if random.Float64() < setShare {
 				model[key] = object.Place{Shelf: 1, Moves: object.Moves(n)}
-				if n%8 == 0 {
-					f.set(key, model[key])
-				} else {
-					f.setVisitor(key, model[key])
-				}
+				f.set(key, model[key])
 			} else {
 				delete(model, key)
 				f.delete(key)
@@ -53,7 +50,7 @@ func BenchmarkForwardsOfVisits(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		key := keys[(i+kept)%len(keys)]
 		f.delete(key)
-		f.setVisitor(key, object.Place{Shelf: 1})
+		f.set(key, object.Place{Shelf: 1})
 		f.Get(keys[i%len(keys)])
 		f.delete(keys[i%len(keys)])
 	}

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,11 +16,11 @@ import (
 //
 // Invariants:
 //   - An object is either in packed or in ring.
-//   - ring[u.at] is u, and index has u's cell.
+//   - ring[u.at] is u, and so is byKey[u.Key].
 //   - Visitors and the carriers of follow-ups are never packed.
 type Objects struct {
 	packed packedSet
-	index  *index
+	byKey  map[object.Key]*unpacked
 	// Pack goes round the ring, as a clock's hand does.
 	ring []*unpacked
 	hand int
@@ -35,7 +36,7 @@ type Objects struct {
 }
 
 type unpacked struct {
-	cell
+	at   int32
 	laps int32 // how often the hand has passed it since its last use
 	cut  int32 // the latest for which the changeMeter has counted it
 	object.Object
@@ -59,23 +60,11 @@ const (
 	largestPacked = 16 << 10
 )
 
-func newObjects() *Objects { return &Objects{index: newIndex()} }
-
-// find returns nil unless an object is here and unpacked.
-func (t *Objects) find(key object.Key) *unpacked {
-	for at := range t.index.candidates(hashOf(key, ofObject)) {
-		if u := t.ring[at]; u.Key == key {
-			return u
-		}
-	}
-	return nil
-}
-
 // Len counts the objects.
 func (t *Objects) Len() int { return t.packed.count + len(t.ring) }
 
 // Has reports whether an object is here.
-func (t *Objects) Has(key object.Key) bool { return t.find(key) != nil || t.packed.get(key) != "" }
+func (t *Objects) Has(key object.Key) bool { return t.byKey[key] != nil || t.packed.get(key) != "" }
 
 // Get returns an object, or nil if it is not here. The state's changes show in it until the next Pack.
 func (t *Objects) Get(key object.Key) *object.Object {
@@ -88,7 +77,7 @@ func (t *Objects) Get(key object.Key) *object.Object {
 // Peek is Get for a caller that looks at many objects once each. It leaves them packed, so later
 // changes may not show in the result.
 func (t *Objects) Peek(key object.Key) *object.Object {
-	if u := t.find(key); u != nil {
+	if u := t.byKey[key]; u != nil {
 		return &u.Object
 	}
 	if p := t.packed.get(key); p != "" {
@@ -143,7 +132,7 @@ func clone(key object.Key) object.Key { return object.Key(strings.Clone(string(k
 
 // use unpacks an object if need be. It returns nil if there is none.
 func (t *Objects) use(key object.Key) *unpacked {
-	if u := t.find(key); u != nil {
+	if u := t.byKey[key]; u != nil {
 		u.laps = 0
 		return u
 	}
@@ -194,21 +183,18 @@ func (t *Objects) remove(key object.Key) *object.Object {
 }
 
 func (t *Objects) link(u *unpacked) {
-	u.cell = cell{hashOf(u.Key, ofObject), int32(len(t.ring))}
+	u.at = int32(len(t.ring))
 	t.ring = append(t.ring, u)
-	t.index.add(u.cell)
+	t.byKey[u.Key] = u
 }
 
 // unlink puts the last of the ring in an object's place.
 func (t *Objects) unlink(u *unpacked) {
 	last := len(t.ring) - 1
 	moved := t.ring[last]
-	t.index.remove(u.cell)
-	if moved != u {
-		t.index.move(moved.cell, u.at)
-		moved.at = u.at
-		t.ring[u.at] = moved
-	}
+	delete(t.byKey, u.Key)
+	moved.at = u.at
+	t.ring[u.at] = moved
 	t.ring[last] = nil
 	t.ring = t.ring[:last]
 }
@@ -235,8 +221,8 @@ func (t *Objects) Pack() {
 		}
 		u.laps++
 	}
-	if tooRoomy(len(t.ring), cap(t.ring)) {
-		t.ring = append([]*unpacked(nil), t.ring...)
+	if cap(t.ring) > 1024+4*len(t.ring) { // give back the room that a burst has needed
+		t.ring, t.byKey = append([]*unpacked(nil), t.ring...), maps.Collect(maps.All(t.byKey))
 	}
 }
 
@@ -258,7 +244,7 @@ func mayPack(o *object.Object) bool {
 
 // load packs a snapshot's next object at once, without a search, and reports whether it could.
 func (t *Objects) load(o *object.Object) bool {
-	if !mayPack(o) || !t.packed.follows(o.Key) || t.find(o.Key) != nil {
+	if !mayPack(o) || !t.packed.follows(o.Key) || t.byKey[o.Key] != nil {
 		return false
 	}
 	t.scratch, _ = o.MarshalMsg(t.scratch[:0])
@@ -273,7 +259,7 @@ func (t *Objects) encode(u *unpacked) packed {
 	}
 	t.scratch, _ = u.MarshalMsg(t.scratch[:0])
 	if c := t.committed; c != nil {
-		if twin := c.find(u.Key); twin != nil {
+		if twin := c.byKey[u.Key]; twin != nil {
 			c.pack(twin)
 		}
 		if p := c.packed.get(u.Key); string(p) == string(t.scratch) {
@@ -283,12 +269,11 @@ func (t *Objects) encode(u *unpacked) packed {
 	return packed(t.scratch)
 }
 
-// draft returns a copy that may change on its own, given a copy of the index.
-func (t *Objects) draft(x *index) *Objects {
-	draft := &Objects{packed: t.packed.clone(), index: x, ring: make([]*unpacked, len(t.ring)), added: t.added, committed: t}
-	for i, u := range t.ring {
-		draft.ring[i] = copyOf(&u.Object)
-		draft.ring[i].cell = u.cell
+// draft returns a copy that may change on its own.
+func (t *Objects) draft() *Objects {
+	draft := &Objects{packed: t.packed.clone(), byKey: make(map[object.Key]*unpacked, len(t.ring)), added: t.added, committed: t}
+	for _, u := range t.ring {
+		draft.link(copyOf(&u.Object))
 	}
 	return draft
 }

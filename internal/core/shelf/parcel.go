@@ -33,11 +33,7 @@ func (s *State) give(g *Give) {
 	for i, transfer := range g.Objects {
 		o := new(*s.remove(transfer.Key))
 		o.Moves++
-		if there := (object.Place{Shelf: parcel.Taker, Moves: o.Moves}); o.Home != 0 {
-			s.Forwards.setVisitor(o.Key, there)
-		} else {
-			s.Forwards.set(o.Key, there)
-		}
+		s.Forwards.set(o.Key, object.Place{Shelf: parcel.Taker, Moves: o.Moves})
 		o.Home = transfer.Home
 		parcel.Objects[i] = o
 	}
