@@ -267,6 +267,7 @@ These were written after the fact.
 | [counted-twins](counted-twins.md) | the gate counts and the deep run measures: each timed test, its twin, and the four deep jobs |
 | [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
+| [a-smaller-core](a-smaller-core.md) | what left the core, what was deleted, where nothing was found, and the parts of a replica |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
 
 ## Decisions without a file

@@ -38,7 +38,7 @@ The simulator does not charge for maps, so two further changes rest on profiles.
 | the tree | 2.8 | |
 | with each key's first 16 bytes in the node | 2.4 | not kept |
 | a hash table for all forwards | 0.7 | a new leader or a snapshot would copy a retiring shelf's, which a test forbids |
-| **a hash table for visitors' only** | the same path | chosen |
+| **a hash table for visitors' only** | the same path | chosen, until [guests took their place](a-smaller-core.md) |
 
 The table of users who have been counted took 6% of the holder's profile before it lost its pointers, and about 2% after.
 
