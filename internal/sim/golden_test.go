@@ -117,6 +117,7 @@ func (r *logRecorder) run(plan Plan) {
 	if plan.Seed%2 == 0 {
 		plan.AddFeeds()
 	}
+	plan.DrawGuests()
 	plan.Load.Padding = min(plan.Load.Padding, 200)
 	plan.OnCommit = func(id object.ShelfID, entry shelf.Entry) {
 		if logs[id].bytes >= longestLog {
