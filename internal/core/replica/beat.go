@@ -14,6 +14,9 @@ import (
 // if the leader has lately been irregular. An idle leader's beat is heartbeatEvery, and so is any leader's for a second
 // after an election. A cause that fells one leader after another therefore gets one quick election, and then only slow ones.
 //
+// A leader that says that it is full, and whose rounds have grown longer than its beat, is given up to fullPatience. Its load
+// would follow the shelf, and the next leader would begin with all that had gathered during the election.
+//
 // A shorter beat shortens the lease, so it is only for groups on whose lease nothing rests: see LoosenLeases.
 
 const (
@@ -21,6 +24,8 @@ const (
 	shortestBeat = 30 * time.Millisecond
 	// A gap between a leader's messages is forgotten in gapMemory times its length.
 	gapMemory = 16
+	// fullPatience ends before the leader would step down by itself.
+	fullPatience = abandonedAfter - heartbeatEvery
 )
 
 // pulse is a leader's choice of its beat.
@@ -57,6 +62,7 @@ func (p *pulse) announced() time.Duration {
 type cadence struct {
 	announced time.Duration // see Message.Beat
 	gap       time.Duration // the longest of late
+	full      bool          // see Message.Full
 }
 
 // newCadence assumes that a leader has so far kept to its beat.
@@ -64,9 +70,16 @@ func newCadence(announced time.Duration) cadence {
 	return cadence{announced: announced, gap: cmp.Or(announced, heartbeatEvery)}
 }
 
-func (c *cadence) note(gap, announced time.Duration) {
-	c.announced = announced
-	c.gap = min(max(c.gap-gap/gapMemory, gap), 2*heartbeatEvery)
+func (c *cadence) note(gap time.Duration, m *Message) {
+	c.announced, c.full = m.Beat, m.Full
+	c.gap = min(max(c.gap-gap/gapMemory, gap), c.longestPatience()-leaseTime)
+}
+
+func (c *cadence) longestPatience() time.Duration {
+	if c.full {
+		return fullPatience
+	}
+	return electionTimeout
 }
 
 func (c *cadence) beat() time.Duration { return cmp.Or(c.announced, heartbeatEvery) }
@@ -76,5 +89,5 @@ func (c *cadence) lease() time.Duration { return c.beat() * (leaseTime / heartbe
 
 // patience is how long the leader may be silent. It is never less than the lease.
 func (c *cadence) patience() time.Duration {
-	return min(c.lease()+c.beat()/2+c.gap*3/2, electionTimeout)
+	return min(c.lease()+c.beat()/2+c.gap*3/2, c.longestPatience())
 }

@@ -62,6 +62,25 @@ func TestABusyLeaderThatHasLatelyStalledIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseRoundsGrowLongIsWaitedForOnlyIfItIsFull(t *testing.T) {
+	for name, full := range map[string]bool{"full": true, "with time to spare": false} {
+		t.Run(name, func(t *testing.T) {
+			g := five(t)
+			g.node(1).host.Full = full
+			asked := g.watch(packet.asksForVote)
+			for _, round := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, 1300 * time.Millisecond} {
+				g.work(1, 100*time.Millisecond)
+				g.node(1).paused = true
+				g.run(round)
+				g.node(1).paused = false
+			}
+			if stood := len(asked.seen) > 0; stood == full {
+				t.Errorf("another stood: %t", stood)
+			}
+		})
+	}
+}
+
 func TestASuspectIsReplacedOnceItsLeaseIsOver(t *testing.T) {
 	g := five(t)
 	g.crash(1, 2)
