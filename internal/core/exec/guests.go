@@ -166,7 +166,7 @@ func (x venue) Hosted(g *wire.Guest, effects *object.Effects, home object.ShelfI
 	x.countRun(g.Op.Call, effects)
 	holder := x.Router.Holder(home)
 	x.Stats.Hosted(access.Guest{
-		Guest: g, Status: effects.Outcome.Status, Origin: holder, From: x.Env.RegionOf(holder), Queued: x.fromBacklog(waited),
+		Guest: g, Status: effects.Outcome.Status, Origin: holder, From: x.Env.RegionOf(holder), Queued: x.fromBacklog(waited + x.Env.Delay),
 	}, x.Env.Now)
 }
 

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"github.com/halden-market/fletch/internal/core/admission"
+	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 )
@@ -30,12 +32,13 @@ func (s *Shelf) tellOfHeat(answer *wire.Answer, keys []object.Key) {
 // Demand counts what is answered, so a holder that is slow shows a rush only by its queue.
 func (s *Shelf) rush() *wire.Rush {
 	demand, rejections := s.Stats.HotDemand(s.Env.Now)
-	calm := int(demand) < s.Env.Scale.Of(RushFrom) && int(rejections) < s.Env.Scale.Of(2*rejectingFrom) && !s.Env.Backlogged
+	calm := int(demand) < s.Env.Scale.Of(RushFrom) && int(rejections) < s.Env.Scale.Of(2*rejectingFrom) && !s.Stats.Backlogged(s.Env.Now)
 	if calm || s.tours {
 		return nil
 	}
 	if s.lastRushAt != s.Env.Now {
-		s.lastRush = &wire.Rush{Demand: demand, Rejections: rejections, Front: s.Leader.Neighbour(), Wait: max(s.Node.QueueWait(), s.host.Wait())}
+		wait := max(s.Node.QueueWait(), s.host.Wait()) + s.Env.Delay
+		s.lastRush = &wire.Rush{Demand: demand, Rejections: rejections, Front: s.Leader.Neighbour(), Wait: wait}
 		s.lastRush.Hosting = s.Env.View.Format.InUse >= wire.GuestsSince && s.host.Open()
 		s.lastRush.HostingNear = s.lastRush.Hosting && s.invitesNeighbours()
 		s.lastRushAt = s.Env.Now
@@ -54,6 +57,19 @@ func (x *Executor) NearlySwamped() bool { return x.shelf.rushesWith(SwampedFrom 
 func (x *Executor) SwampedFromAfar() bool {
 	stats, now := x.shelf.Stats, x.shelf.Env.Now
 	return x.Swamped() && 2*stats.RemoteRate(now) > stats.Load(now)
+}
+
+// SlowForHot reports whether hot objects are in demand while the proxy's rounds are long. Their requests then wait for a round, and not in a queue.
+func (x *Executor) SlowForHot() bool {
+	demand, _ := x.shelf.Stats.HotDemand(x.shelf.Env.Now)
+	return x.shelf.Env.Delay >= admission.Step && demand >= access.Hot
+}
+
+// inheritBacklog has a new leader go by what its proxy has heard from the last. Otherwise it would pass for idle, and hand the shelf on.
+func (s *Shelf) inheritBacklog() {
+	if s.Router.Rush(s.ID).Wait >= admission.Step {
+		s.Stats.InheritBacklog(s.Env.Now)
+	}
 }
 
 // InLargeRush reports whether the shelf's hot objects get more requests than the clients of one proxy could make.

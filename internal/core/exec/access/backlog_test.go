@@ -22,6 +22,9 @@ func TestBusyObjectsBehindABacklogAreHotAndNotContested(t *testing.T) {
 	if s.Rate("block", now) >= Hot || !s.Contested("block", now) || s.Backlogged(now) {
 		t.Fatal("the backlog is not what makes the difference")
 	}
+	if s.Queued(now, "cart"); s.Backlogged(now) {
+		t.Error("a request that only fetches its cart here makes a backlog")
+	}
 	s.Queued(now, "cart", "block")
 	if s.Rate("block", now) < Hot || s.Rate("cart", now) >= Busy || s.Contested("block", now) {
 		t.Errorf("the block has %.0f and the cart %.0f; contested is %t", s.Rate("block", now), s.Rate("cart", now), s.Contested("block", now))

@@ -308,14 +308,16 @@ func (s *Stats) Of(key object.Key) *Use { return s.uses[key] }
 // Queued records that a request for hot objects has come out of a backlog. Rates then show what the holder can do, and not
 // what it is asked, so the slower it is, the lighter its objects would seem. Those that are busy at all therefore count as hot.
 func (s *Stats) Queued(now time.Duration, keys ...object.Key) {
-	s.queuedAt = now
 	for _, key := range keys {
 		if u := s.uses[key]; u != nil && u.Rate(now) >= Busy {
-			u.queuedAt = now
+			u.queuedAt, s.queuedAt = now, now
 			s.Presume(key, 2*Hot, now)
 		}
 	}
 }
+
+// InheritBacklog takes the word of the shelf's last leader that it had one.
+func (s *Stats) InheritBacklog(now time.Duration) { s.queuedAt = now }
 
 // Backlogged reports whether requests for the shelf's hot objects have lately come out of a backlog.
 func (s *Stats) Backlogged(now time.Duration) bool { return lately(s.queuedAt, now) }
