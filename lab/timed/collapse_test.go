@@ -85,7 +85,7 @@ func TestARushOnOneBlockLeavesNoBacklog(t *testing.T) {
 func TestAtAFullHolderBuyersAreWellAheadOfOthers(t *testing.T) {
 	isLong(t)
 	const sale = `"seconds": 3, "sales": [{"rate": 3000, "blocks": 1, "mix": {"hold_seats": 19, "checkout": 1}}]`
-	rush := playPhases(t, Config{Slowdown: 16.5}, 50, 2, sale, sale)[1]
+	rush := playPhases(t, Config{Slowdown: 16.5, Weak: Weakness{Slowdown: 2}}, 50, 2, sale, sale)[1]
 	high, others := rush.Classes["sale_checkout"], rush.Classes["sale_hold"]
 	if rush.Throttled == 0 || high.Unanswered > 0 || high.P50Ms > others.P50Ms*2/3 {
 		t.Errorf("%d attempts got 429. Checkouts took %v ms, and %d had no answer. Holds took %v ms", rush.Throttled, high.P50Ms, high.Unanswered, others.P50Ms)
