@@ -59,7 +59,9 @@ A key that has got another value, or whose marker has been deleted, is left and 
 	}
 	m := newMove(cmd, "from")
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
-		return m.run(ctx, c, watchJob(ctx, out, "", c, "", m.DryRun), args[0], "the archive", m.Unarchive)
+		progress := watchJob(ctx, out, "unarchiving", c, "", m.DryRun)
+		m.Counted = progress.total.Store
+		return m.run(ctx, c, progress, args[0], "the archive", m.Unarchive)
 	})
 	return cmd
 }

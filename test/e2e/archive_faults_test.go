@@ -5,9 +5,11 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -120,4 +122,44 @@ func TestNoValueIsLostBetweenAClusterAndItsArchive(t *testing.T) {
 		t.Errorf("%d orders are back", back)
 	}
 	t.Logf("%d looks found a value in the cluster, and %d in the archive", a.inCluster.Load(), a.inArchive.Load())
+}
+
+// A primary that restarts shows the rows whose commits were waiting for its standby. It is then lost, and the standby takes over.
+func TestAnArchiveLosesNothingWhenItsSynchronousStandbyTakesOver(t *testing.T) {
+	t.Parallel()
+	const orders, synchronous = 100, "synchronous_standby_names=*"
+	a := newArchivist(t, orders, 0, synchronous)
+	primary, standby := a.db, a.db.startStandby()
+	either := " --table old --to " + strings.Replace(primary.url, primary.dir, primary.dir+","+standby.dir, 1)
+	a.types("archive "+orderKey(0)+either, 0, "1 moved")
+	awaitUnconfirmedCommit := func() {
+		eventually(t, func() error {
+			if waits, _ := primary.query(within(t), `SELECT wait_event FROM pg_stat_activity WHERE wait_event = 'SyncRep'`); waits == "" {
+				return errors.New("no commit waits for the standby")
+			}
+			return nil
+		})
+	}
+
+	standby.crash()
+	job, output := a.begins(within(t), "archive order/7/"+either)
+	awaitUnconfirmedCommit()
+	primary.crash()
+	primary.start(synchronous)
+	awaitUnconfirmedCommit()
+	a.sql(`SELECT (count(*) > 0)::text FROM old WHERE state = 'leaving'`, "true")
+	time.Sleep(time.Second) // for harm to show
+	primary.crash()
+	standby.start()
+	standby.run("pg_ctl", "promote", "--pgdata=data")
+	if err := job.Wait(); err != nil {
+		t.Errorf("the command has not gone on with the standby: %v\n%s", err, output)
+	}
+
+	a.db = standby
+	a.sql(`SELECT count(*)::text FROM old WHERE state = 'archived'`, fmt.Sprint(orders))
+	a.types("unarchive order/7/ --table old --from "+standby.url, 0, fmt.Sprint(orders, " moved"))
+	for n := range orders {
+		expect(t, a.api, orderKey(n), `{"paid":0}`)
+	}
 }

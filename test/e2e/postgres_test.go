@@ -26,6 +26,21 @@ type database struct {
 func postgres(t *testing.T) string { return startDatabase(t).url }
 
 func startDatabase(t *testing.T, settings ...string) *database {
+	d := newDatabase(t)
+	d.run("initdb", "--pgdata=data", "--no-sync", "--locale=C", "--encoding=UTF8", "--username=fletch", "--auth=trust")
+	d.start(settings...)
+	return d
+}
+
+// startStandby starts a server that follows this one.
+func (d *database) startStandby() *database {
+	standby := newDatabase(d.t)
+	standby.run("pg_basebackup", "--pgdata=data", "--no-sync", "--checkpoint=fast", "--write-recovery-conf", "--host="+d.dir, "--username=fletch")
+	standby.start()
+	return standby
+}
+
+func newDatabase(t *testing.T) *database {
 	programs, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
 	if len(programs) == 0 {
 		t.Fatal("this needs Debian's postgresql")
@@ -41,12 +56,14 @@ func startDatabase(t *testing.T, settings ...string) *database {
 		d.as.Credential = &syscall.Credential{Uid: uint32(id), Gid: uint32(id)}
 		check(t, os.Chown(dir, id, id))
 	}
-	if output, err := d.command("initdb", "--pgdata=data", "--no-sync", "--locale=C", "--encoding=UTF8", "--username=fletch", "--auth=trust").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
 	t.Cleanup(d.crash)
-	d.start(settings...)
 	return d
+}
+
+func (d *database) run(program string, args ...string) {
+	if output, err := d.command(program, args...).CombinedOutput(); err != nil {
+		d.t.Fatalf("%v: %s", err, output)
+	}
 }
 
 func (d *database) command(program string, args ...string) *exec.Cmd {

@@ -37,6 +37,8 @@ type Job struct {
 	// Report is told of each key that is left where it is, and Progress of how many are done. Calls do not overlap.
 	Report   func(key string, why Verdict)
 	Progress func(done int)
+	// Counted is told how many rows Unarchive has before it.
+	Counted func(rows int64)
 
 	table *table // nil in a dry run that would make it
 

@@ -12,7 +12,12 @@ import (
 // Unarchive moves values from the table to the cluster. It overwrites nothing but markers.
 func (j *Job) Unarchive(ctx context.Context) (Counts, error) {
 	first, last := j.bounds()
-	err := j.Engine.Run(ctx, func(ctx context.Context, start bulk.Start) error {
+	rows, err := j.table.countValues(ctx, first, last)
+	if err != nil {
+		return Counts{}, err
+	}
+	j.Counted(rows)
+	err = j.Engine.Run(ctx, func(ctx context.Context, start bulk.Start) error {
 		return j.table.eachKey(ctx, listValues, first, last, func(key string) error {
 			return start(j.task(key, func(ctx context.Context) (Verdict, error) { return j.unarchive(ctx, key) }))
 		})

@@ -69,6 +69,7 @@ WHERE key = $1 AND state = $7 AND op = $8 RETURNING 1`
 
 	listUnsettled = `SELECT key FROM T WHERE key > $1 AND key BETWEEN $2 AND $3 AND state IN ('leaving', 'returning') ORDER BY key LIMIT 1000`
 	listValues    = `SELECT key FROM T WHERE key > $1 AND key BETWEEN $2 AND $3 AND state <> 'erased' ORDER BY key LIMIT 1000`
+	countValues   = `SELECT count(*) FROM T WHERE key BETWEEN $1 AND $2 AND state <> 'erased'`
 )
 
 // DefaultMarker is what a key has in place of an archived value, unless its table was made with another.
@@ -200,6 +201,15 @@ func (r *row) columns(withValue bool) []any {
 		value = new(string(r.value))
 	}
 	return []any{r.key, value, r.state, r.op, r.version, r.marked}
+}
+
+// countValues counts the rows from first to last that have one.
+func (t *table) countValues(ctx context.Context, first, last string) (n int64, _ error) {
+	err := t.do(ctx, "", countValues, []any{first, last}, func(rows pgx.Rows) (err error) {
+		n, err = pgx.CollectOneRow(rows, pgx.RowTo[int64])
+		return err
+	})
+	return n, err
 }
 
 // eachKey calls visit for the keys from first to last that a statement lists.
