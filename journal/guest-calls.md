@@ -90,3 +90,16 @@ That is 1.8 times, where 2.2 and 50,000 were asked. Each figure is the highest s
 For half an hour, ten real proxies played a sale with a feed, watchers, a backup and its restore. The thresholds were lowered so that 600 operations a second invited guests.
 Each run drew six faults among kills, pauses, cuts, stutters, old and empty disks, and leaves. All 17 histories were right, with 7,000 to 27,000 guests at each run's busiest proxy.
 Reading the code found the census's fault above. Nine of the audit's scenarios found no wrong answer either, but made few guests or none.
+
+A second tester, who had not written them either, spent 40 minutes before they became the default, and found no wrong answer. [The audit](../audit/promises/README.md) got a sale for that, in which others
+read, write, delete, watch and list the carts whose guests are out. A build that invites from 30 operations a second played it through the audit's own scenarios.
+
+| Tried, on 6 to 15 real proxies | |
+|---|---|
+| 17 kinds of fault, with whole restarts, old and empty disks, cuts one way and lost regions. Leaves, retirements, a drain, feeds and their gaps, backups in bad weather, a restore, a salvage, an upgrade from 86c36ac3 | 80,000 guests by the metrics, and every record was right |
+| Eight recoveries, of the host or of a home, half of them without its holder | the carts added up to the event exactly, each time |
+| An erasure of pinned carts. Deploys, rollbacks and revocations in bad weather. Memory filled until large writes were refused | right. But at 70% of memory no guests were invited, which has been changed |
+| Six faults with a backup before each, at the real thresholds | right |
+
+Two bugs were planted to test the testing. That in a backup's part was found at once. That in `Supersede` was missed by the first four recoveries, since a holder that survives still logs the replies
+that reach it. The scenarios now cut those off first, and find it. They are kept as `guests*`. Full memory was not reached.

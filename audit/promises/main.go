@@ -32,6 +32,7 @@ const quickLimit = 19*time.Minute + 30*time.Second
 var (
 	fletch   = flag.String("fletch", "", "the `program` to check")
 	earlier  = flag.String("earlier", "", "an earlier `program`, for the scenario that upgrades from it")
+	postgres = flag.String("postgres", rig.PostgresPrograms(), "the `folder` of PostgreSQL's programs, for the scenario of archives")
 	mount    = flag.Bool("mount", false, "also play the scenario that cuts the power of file systems, which needs root and loop devices")
 	clocks   = flag.Bool("clocks", false, "also play the scenarios that set and freeze the clocks of single proxies, which needs x86-64 and Linux 6.11")
 	only     = flag.String("only", "*", "play only the scenarios that fit these `patterns`, like 'old-*,api-pull'")
@@ -129,13 +130,13 @@ func isChosen(s scenario.Scenario) bool {
 		ok, _ := path.Match(pattern, s.Name)
 		return ok
 	})
-	given := map[string]bool{"": true, "earlier": *earlier != "", "mount": *mount, "clocks": *clocks}
+	given := map[string]bool{"": true, "earlier": *earlier != "", "postgres": *postgres != "", "mount": *mount, "clocks": *clocks}
 	return fits && (s.Control || !*control) && given[s.Flag]
 }
 
 func configure() (c scenario.Config, err error) {
 	began := time.Now()
-	c = scenario.Config{Control: *control, Rounds: 1, Out: *out, Log: func(name, text string) {
+	c = scenario.Config{Postgres: *postgres, Control: *control, Rounds: 1, Out: *out, Log: func(name, text string) {
 		fmt.Fprintf(os.Stderr, "%4.0f s  %s: %s\n", time.Since(began).Seconds(), name, text)
 	}}
 	if *full {
