@@ -36,6 +36,7 @@ func (g *Group) AskTime() (stamp time.Duration) {
 		return g.host.Now // and nothing will answer
 	}
 	stamp = g.newStamp()
+	l.urgentStamp = stamp
 	g.Confirm(func() {
 		if _, checked := g.WallSince(stamp); !checked {
 			clocks.askAllUntil = g.host.Now + silence
