@@ -227,6 +227,7 @@ These were written after the fact.
 | [fewer-packets](fewer-packets.md) | what an operation sends at the peak, and what it need not |
 | [direct-log](direct-log.md) | syncs that bypass the kernel's cache |
 | [front-log](front-log.md) | one sync for each record, in place of two |
+| [a-witness-on-the-way](a-witness-on-the-way.md) | one trip abroad for a write in a region of two proxies, and why a witness saves no uncommitted entry |
 | [an-ordinary-day](an-ordinary-day.md) | what the fixes for old disks cost each operation, what won that back, and why reads take no lease |
 | [the-crew](the-crew.md) | serving requests without a goroutine for each |
 | [the-shortcut](the-shortcut.md) | running procedures without the interpreter |

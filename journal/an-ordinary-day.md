@@ -8,17 +8,21 @@ bin/fletch-lab run workloads/peak.json --regions 10 --proxies 4 --scale 0.1 --tl
 ```
 
 ## Where it stands
-Three runs each, in turn, with `--seconds 0.2`. The newer build also has the other work of these days, such as cheaper procedures. **Every goal is still missed,** the waits narrowly.
+Three runs each, in turn, with `--seconds 0.2`. Six more proxies, in 3 regions of 2, played beside them. **Every goal is still missed.**
 
-| | Goal | 86c36ac3 | 1505b3b5b |
+| | Goal | 86c36ac3 | With a witness on the way |
 |---|---|---|---|
-| Checkouts' median, ms | 23 | 65.1, 40.1, 36.5 | 33.9, 23.9, 25.6 |
-| Their p99 | 172 | 262, 204, 199 | 193, 176, 181 |
-| Regional reads' median | 24 | 52.9, 35.6, 33.1 | 30.8, 25.7, 27.1 |
-| µs an operation | 520 | 1,093, 1,059, 1,058 | 929, 815, 902 |
-| Seconds for which the processors waited for the host | | 106, 29, 14 | 110, 1, 93 |
+| Checkouts' median, ms | 23 | 53.8, 64.7, 62.1 | 31.8, 27.2, 28.5 |
+| The same with two proxies in a region | 23 | 65.3, 76.3, 75.3 | 29.8, 27.2, 28.4 |
+| Their p99 | 172 | 240, 265, 259 | 191, 184, 186 |
+| Regional reads' median | 24 | 45.2, 53.4, 51.5 | 29.7, 27.5, 28.2 |
+| µs an operation | 520 | 1,098, 1,063, 1,071 | 894, 927, 932 |
 
-Runs this short include the first check of many shoppers' tokens.
+The machine was fuller than in the runs below, and its host took more: 28 to 72 s of the processors' time in each old run. The newer build has all the other work up to then.
+With less stolen, 1505b3b5b had medians of 23.9 to 33.9 ms and 815 to 929 µs, against 36.5 to 65.1 and 1,058 to 1,093. Runs this short include the first check of many shoppers' tokens.
+
+**Saturated cores were not measured well.** We ran three searches of `capacity` side by side, on three cores each, and in two rounds of three no step held, with up to 26% stolen.
+The other had 6,618 operations for each core-second against 86c36ac3's 6,215, at 17,920 a second against 15,053. The goal is twice. etcd held no step from 11,000 a second, so there is no ratio to it.
 
 ## Each change by itself
 One run each. A row has the changes of those above it, unless it is indented. Runs differ with what the host steals, so that is shown.
@@ -69,10 +73,23 @@ It would reach the goal for the lab's shoppers, and not for real ones. They woul
 Real reads took 0.7, 0.8 and 2.8 ms at the median. On the simulator the median and p99 went from 25.5 and 34 ms to 1.2 and 3.6, and an operation from 565 to 543 µs. One failover's stall grew from 433 to 760 ms.
 But a story gave a stale read whenever both machines that timed the lease were frozen, and one host may carry both. Two hundred fault seeds did not notice. Halden asked for never.
 
+**A read that waits for no append** (commit ff7e4bedf) asks the far voter within 4 ms, and not half a round trip. On the simulator reads' median went from 26.6 to 24.5 ms, and an operation from 542 to 577 µs.
+Nobody notices 2 ms, so it lost. Its other half stays: the near voter's heartbeat is put off for 8 ms. By itself that took 3 regions of 4 from 551 to 543 µs, and no wait grew.
+
+**Syncs that overlap** were not built. Two direct writes at once took 0.29 ms each, against 0.25 alone, so the disk allows it. But on 120 rented proxies a sync took 0.7 ms at the median and 1.2 on average, and one was under way 40% of the time.
+By their histogram a record waits 0.8 ms for the one before, so a checkout would gain 1.6 at most. And a start could no longer tell a lost write from one that was overtaken. A leader sends before it has synced already.
+
 ## What stands in the way
-**The witness's sync follows the commit.** With two proxies in a region that is a second round trip, and the median is still doubled there. A witness that saves uncommitted entries beside the commit took a prototype from 42 to 22 ms.
-It failed 12 stories of old disks, has no model yet, and was not built. Saving only the entry's *mark* early will not do, even once both voters at home have synced it. If those two disks then went back, a sound shelf would stop, where today it outvotes them.
-So the witness must hold the entries, and a candidate must adopt them.
+**Two syncs in series,** a voter's and [a witness's](a-witness-on-the-way.md), and four hops within regions. The p99 is the way through two couriers: in the simulator's traces, all else is under 6 ms of 178.
+
+**Packets.** This is what an operation causes on the simulator. Nearly each packet wakes a proxy, and so does each sync.
+
+| Packets, with their answers | Requests | Appends: near; far | Heartbeats: near; far | Witnesses | All | Syncs | Wake-ups |
+|---|---|---|---|---|---|---|---|
+| 10 regions of 4 | 1.2 | 0.6; 1.0 | 0.3; 0.4 | 0.5 | 4.0 | 0.9 | 4.8 |
+| 40 regions of 2 | 0.8 | 0.7; 1.2 | 0.7; 0.9 | 1.1 | 5.7 | 1.6 | 7.4 |
+
+That was before the near heartbeats were put off, which saves two fifths of them. Real proxies also wake once more for each far packet, to emulate its delay.
 
 **Nothing is batched at this load.** A proxy gets 375 operations a second, and wakes for nearly each packet and sync. A profile of nine real proxies, with the kernel, in percent:
 

@@ -49,3 +49,18 @@ with the whole gap at 90%, and moved no search's end.
 The simulator has neither the small round nor the door's allowance, so it overstates the waits at a saturated proxy.
 
 **On four cores, the links' pace now begins at 80% of one core, and not at 60.** At about 0.6 cores, checkouts' p99 had been 8 ms in some runs and 47 in others, and we suspect the pace. Only the simulator has run with this change: slow proxies answer sooner there.
+
+## A wait for a processor is not always a full machine
+On [400 rented proxies](runs/where-the-time-goes.md), a typical checkout took 44 ms outside the sale and 66 in it. We had blamed the disks.
+But the median proxy ran for 0.72 of a core and waited for 0.66, on a machine that its proxies left mostly idle. It waited for a virtual processor to wake, or for the host.
+The pacer took that for a proxy that is never idle. By its formula, over half of them then had the whole gap of 24 ms, and the links' pace of 10 ms on top.
+That is an upper bound, since the report counts the waits of more threads than the pacer does. The gap itself was not recorded. It now is, as `fletch_core_paced_seconds_total`.
+
+| Option | |
+|---|---|
+| Never count the wait | Not built. Proxies that share a core need the gap, and each uses too little to show it |
+| Count it only as a proxy nears never being idle | The rule so far, which those machines defeat |
+| **Count it only as the machine runs out of idle time** | Chosen: not at all from half idle, and in full from 15%. Only the processors that the proxy may use count |
+
+With two processors or fewer it counts as before, since it may be a container's quota. Load, delay and the ration still count every wait.
+**The gain is not measured here.** No machine of ours wakes that slowly, and the simulator's do not.
