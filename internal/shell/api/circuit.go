@@ -34,7 +34,8 @@ func (c *circuit) offer(d *desk, read *admit.Visit) {
 	c.conn.begin()
 	text, whole := c.stream.Request()
 	if whole && d.parse(c.server, c.conn, text) {
-		c.queue(d, read.For(c))
+		part := read.For(c)
+		c.queue(d, &part)
 		return
 	}
 	p := problem.Misdirected.Because("HTTP/2 carries only reads, writes, calls and transactions, with a head of up to 4 KiB and a body of up to 8 KiB; send this by HTTP/1.1")

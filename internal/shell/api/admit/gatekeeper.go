@@ -22,11 +22,14 @@ type Visit struct {
 	// cost is added to the time that it is seen to take, for work that it leaves to another goroutine.
 	cost    time.Duration
 	byClerk bool
+	// whole is the reading that it is a part of, if any. That counts the requests that it has brought, and those of them that wait in line.
+	whole         *Visit
+	brought, kept int
 }
 
-// For is the same reading, for one of several requests that it has brought. That is charged nothing.
-func (v *Visit) For(request Visitor) *Visit {
-	return &Visit{Step: Step[Visitor]{Task: Read, Visitor: request, Since: v.Since}}
+// For is the same reading, for one of several requests that it has brought.
+func (v *Visit) For(request Visitor) Visit {
+	return Visit{Step: Step[Visitor]{Task: Read, Visitor: request, Since: v.Since}, whole: v}
 }
 
 // Core is what a Gatekeeper needs of its proxy.
@@ -127,6 +130,9 @@ func (k *Gatekeeper) Enters(read *Visit) bool {
 func (k *Gatekeeper) TurnsAway(read *Visit, claim Claim) (retryAfter time.Duration, refused bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if read.whole != nil {
+		read.whole.brought++
+	}
 	return k.gate.TurnsAway(&read.Step, claim, k.now())
 }
 
@@ -135,6 +141,9 @@ func (k *Gatekeeper) Wait(read *Visit, claim Claim, timeout time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.gate.Wait(&read.Step, claim, min(k.patience, timeout/2), k.now())
+	if read.whole != nil && read.Task == Start {
+		read.whole.kept++
+	}
 	k.proceed()
 }
 
@@ -223,10 +232,13 @@ func (k *Gatekeeper) step() {
 	}
 }
 
-// settle charges for the latest step.
+// settle charges for the latest step. Reading those that were kept is a part of their work, and no chore.
 func (k *Gatekeeper) settle(now time.Duration) {
 	if v := k.latest; v != nil {
-		k.gate.Charge(&v.Step, now-k.began+v.cost)
+		took := now - k.began + v.cost
+		work := took * time.Duration(v.kept) / time.Duration(max(v.brought, 1))
+		k.gate.Charge(&Step[Visitor]{Task: Start}, work)
+		k.gate.Charge(&v.Step, took-work)
 		k.latest = nil
 	}
 }

@@ -86,6 +86,24 @@ func (f *forecourt) ring(t *testing.T) {
 	synctest.Wait()
 }
 
+func TestReadingTheRequestsThatATrunkKeepsIsNoChore(t *testing.T) {
+	inForecourt(t, func(t *testing.T, f *forecourt) {
+		k := f.keeper
+		read := &Visit{Step: Step[Visitor]{Task: Read, Since: k.now(), shared: true}}
+		k.latest, k.began, k.queued = read, k.now(), true
+		for i := range 4 {
+			part := read.For(newSleeper(0))
+			if k.TurnsAway(&part, shoppers); i == 0 {
+				k.Wait(&part, shoppers, DefaultTimeout)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if k.settle(k.now()); k.gate.used != time.Millisecond || k.gate.credit != -3*time.Millisecond {
+			t.Errorf("of 4 ms for four requests, one of which is kept, the slice has paid %v and the chores %v", k.gate.used, -k.gate.credit)
+		}
+	})
+}
+
 func TestOperationsStartAFewAtATimeBetweenPolls(t *testing.T) {
 	inForecourt(t, func(t *testing.T, f *forecourt) {
 		if f.arrive(4 * perSlice); f.started.Load() != perSlice {
