@@ -161,6 +161,7 @@ These were written after the fact.
 | [the-cliff](the-cliff.md) | why a proxy fell over at two thirds of its core |
 | [the-gate](the-gate.md) | bounding the time that clients take, in place of the door's quotas; what a refusal really costs |
 | [trunks](trunks.md), [the-client-path](the-client-path.md) | HTTP/2 for operations; what a request costs before the core, and how an operator gets past a crowd |
+| [surges](surges.md) | a load that is really sent; where an admitted checkout waits; sending the overflow to a neighbour |
 | [the-door-before-the-token](the-door-before-the-token.md) | why a new JWT waits before it is checked |
 | [true-windows](true-windows.md) | windows that go by the whole wait, and retries on news of a loss in place of timers and a budget |
 | [shared-cores](shared-cores.md) | why a fleet on too few cores collapsed: turns, slices, and a crew that kept the core waiting |

@@ -1,0 +1,56 @@
+# Surges that are really sent
+
+**The problem.** [The last runs](the-client-path.md#surges) asked for 2 and 5 times the capacity and sent 1.3 and 1.7. On trunks, admitted checkouts took 3 to 5 s, and waits were not normal 20 s after.
+On a rented fleet, four starved proxies refused half of their requests while their neighbours idled.
+
+## The generator
+**The long waits on trunks were the lab's.** It had opened 53 trunks to a proxy. A request that found them full waited for the next dial, one at a time, and that wait was booked as the proxy's.
+It now opens enough for five seconds of the surge. With nothing else changed, it sent 5.0 times the capacity, and waits were normal after 1 s.
+
+Connections of HTTP/1.1 cannot be had so. Eight seconds at 5 times leave over 200,000 requests unread at one core, and a process has 20,000 files. The rest waits in the generator, as it would in a balancer.
+One generator's core makes about 9,000 operations a second. So 32 cores can offer 5 times the capacity of three proxies with a core each. For 10 times, those must share one.
+
+## Where an admitted checkout waits
+Each proxy timed its checkouts in three parts, as median and p99 in ms. They had a core each, on a quiet machine, with TLS, JWTs and trunks. A row is two seconds of one proxy in one run, whose history was not checked.
+
+| Offered to three | Chores, slice | Served | Refused | Unread | In line | Behind the gate | All | Polls a second |
+|---|---|---|---|---|---|---|---|---|
+| 40,000 | 15%, 10 ms | 15,400 | 1,100 | 7; 588 | 4; 118 | 157; 444 | 184; 800 | 26 |
+| 40,000 | 15%, 5 ms | 11,500 | 2,300 | 5; 203 | 21; 153 | 97; 306 | 143; 352 | 42 |
+| 125,000 | 15%, 10 ms | 4,300 | 18,300 | 22; 651 | 77; 370 | 185; 987 | 356; 1,297 | 20 |
+| the same, 4 s later | | 8,800 | 8,200 | 16; 205 | 20; 311 | 214; 614 | 309; 745 | 37 |
+| 120,000 | 35%, 10 ms | 4,700 | 26,200 | 10; 308 | 27; 357 | 332; 1,162 | 397; 1,309 | 13 |
+| 108,000 | 25%, 5 ms | 7,300 | 27,200 | 8; 510 | 62; 368 | 178; 673 | 293; 982 | 21 |
+| 201,000 | 35%, 10 ms | 1,000 | 67,600 | 8; 116 | 325; 689 | 29; 976 | 356; 1,311 | 8 |
+
+The time behind the gate is about 4 polls, and 12 at p99. A larger share makes polls longer, and slices then shrink, so it costs more work than its own time. A slice of 5 ms took a third off that time.
+It was not taken: on the gate's model it serves less wherever a round has a large fixed cost, and one run does not show what it costs on real proxies.
+
+## What was changed
+| Wrong input | Now | By itself |
+|---|---|---|
+| A line was no longer full once it had run empty, as it does between a trunk's bursts | it is full until it has refused nobody for 0.4 s | the median wait in line fell from 84 to 323 ms to 31 to 47, with three proxies on one busy core |
+| All of a trunk's reading was a chore | that of admitted requests is charged to the slice, as on a connection | not measured alone. In the first row above, it had used up the share |
+| A timeout, and the wait for a window, began when a request was read | they begin when the gate hears of it | up to 0.85 s sooner |
+| The framer listed a head's fields, and checked each byte | they are written out as they are decoded | `BenchmarkRefusalOnATrunk`: 9.8 to 8.2 µs on a busy machine, and 1,880 bytes of garbage to 899 |
+| A 429 told a shopper to stay, whatever the neighbours did | those whom the gate refuses get 503 while a neighbour has room | on the timed simulator, with one of three proxies full: 32% of operations over 1 s, and then 11%. A surge at all proxies gave the very same counts |
+
+**The overflow's first signal failed.** A proxy was to send clients on while its rounds made messages wait 30 ms, and its neighbour's under 15. But the gate keeps rounds short, and a proxy that was refusing read 16 to 17 ms.
+So the gate now tells the core when it is crowded, and such a proxy says that it has no room.
+
+## The roofline
+If a refusal costs *r* operations, telling everybody at *k* times the capacity leaves (1 − *rk*) / (1 − *r*). A full core takes about 95 µs for an operation.
+
+| | A refusal | *r* | 2 times | 5 times | 10 times |
+|---|---|---|---|---|---|
+| a connection | about 20 µs, of which the kernel has 15 | 0.21 | 73% | nothing | nothing |
+| a trunk | 7.5 to 9 µs | 0.08 | 91% | 65% | 22% |
+
+The goals are 90, 80 and 75%. So they can be met only by leaving a part of the crowd unread, which is what the gate does. On trunks that is nearly free, since new requests find other trunks, which are read first.
+On connections it is not: an unread request keeps its connection, and its client dials another, which costs twenty refusals.
+
+A trunk's refusal is 23% header decoding, in which the library makes a string of each name and value, 14% our parser, 14% the token's hash and its look-up, and 30% the answer. TLS and the kernel come on top.
+No part is large, and 80% at 5 times needs 4.5 µs in all.
+
+An ordinary operation's client path was 32% of a proxy's time, by `perf` on three proxies that shared a core at 4,000 a second. The kernel's write and read had 8 points of that, new tokens 6, and TLS 2.
+The rest is spread over dozens of steps of under 2 points each. Nothing was found there that would repay a change.
