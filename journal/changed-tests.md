@@ -854,3 +854,19 @@ A second reader judged the new test **easier**, since it passes code that the ol
 |---|---|
 | `TestTheShortcutAgreesWithTheInterpreter` | The share that the shortcut must serve fell from a third of 20,000 programs to a quarter of 28,000, which is more programs. **But the count had become looser:** it was of another call than the one compared, and included calls that stop for a missing object. It now counts only compared calls that reach an outcome, and 8,792 do. Ignoring the error's text for a missing object is justified: only the found keys of such a run are used, and those are compared |
 | `TestTheOnlyProxyThatIsUpDoesNotVouchForItsOwnOldDisk` | Back, with its three demands and its limits. The atlas now fails while three leavers are still on its roll, so they can help to recover it. With the rule broken, the proxy goes by the revoked token |
+
+## Guests by default
+These went with [speculation and the queues of visits](guests-by-default.md), or were staged again.
+
+| Test | Change |
+|---|---|
+| The seven of `timeshare/speculation_test.go`, and the two of `server/helper_test.go` | Deleted with their types. `batch_test.go` has the same demands of batches |
+| `TestARegionsVisitsToAHotObjectShareTheHubsParcels`, `TestAShelfWithManyVisitsSparesTheHub` | Deleted. They counted parcels |
+| `TestSpeculationCostsOnlyTime`, `TestSharedParcelsCostOnlyTime` | Now `TestFloodsOfCallsCostOnlyTime` and `TestCheckoutsInClumpsSurviveFaults`. The same seeds, loads and faults, without the count of guesses and of shared parcels |
+| The other three of `sale_test.go` | Only renamed |
+| `TestACostlyCallThatIsStoppedAheadOfItsTurnStillRuns` | Now `TestACostlyCallThatIsStoppedInABacklogStillRuns`. It plays its first ten bursts. The others only waited for a helper |
+| `swamped_test.go` | Six stories of visitors run at cluster version 3, where calls still visit. The other four run at both versions. The check of an expiry's time has a twin for guests |
+| Four of those | No longer count the helper's calls, a copy's requests and moves, or who starts a late expiry. Each call must still be answered, and run once |
+| `TestCallsVisitAShelfThatInvitesNoGuests` | A cluster of version 3 takes the place of the switch |
+| `TestAHomeWithoutRoomForAReplySendsNoGuest` | Its home is just short of 85%, and not of 70%, since a reply now adds 4 KiB at most. A new test demands that a larger call is refused between those |
+| The seeds' sale of guests | In a plan with `ctx.need`, 15% of its requests find their stock so |
