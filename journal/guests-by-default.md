@@ -21,6 +21,7 @@ The other left the carts at home, and was off. On rented machines only the secon
 - **Within a region it does not.** An express parcel leaves before its commit, and a party after. So neighbours still wait until the shelf is swamped.
 - **What is lost** is the fifth of the cluster's time that hubs saved, by sharing a commit among 8 carts. A party of 200 proxies has 1.2 guests.
   That is time of nearly idle proxies, each at 0.13 cores. To win it back carts would have to move to the hub again, and one hub's death would stop its region's sale.
+- A lane whose last party was small could wait 2 ms for the next, and not 10. That gained 3 ms of the p99, and cost the cluster 9% more time, so it was dropped.
 
 ## The gaps that were left
 | Gap | Now |
