@@ -51,6 +51,19 @@ But the replies of one entry are much alike. S2 leaves 28% of an entry and 32% o
 
 Messages under 4 KiB are left alone, and so is the atlas's log. A size then tells an eavesdropper little, since it is that of some dozen shoppers' calls together.
 
+## On real processes
+`fletch-lab holder` on a quiet machine of 32 cores, three runs of each in turn, with new seeds. All twelve histories were right. The first four rows are the last three steps of a steady 18,000 writes a second.
+
+| | cc0da9d5, without guests | 30c132fb |
+|---|---|---|
+| The holder's thread | 78 to 98%; 76 to 91%; 74 to 75% | 56 to 60%; 56 to 57%; 50 to 51% |
+| Its process, µs a write | 96 to 127 | 63 to 73 |
+| All proxies, µs an operation | 562 to 747 | 484 to 525 |
+| Bytes between regions, an operation | 6,400 to 7,700 | 1,530 to 1,630 |
+| The most writes a second, with a holder that invites nobody | 22,228; 22,516; 20,881 | **13,906; 16,161; 15,887** |
+
+An ordinary day has no rush, and so no guests. Six simulated seconds at 100,000 operations a second on 48 proxies gave the same figures with and without them.
+
 ## What was deleted
 | | Why it was there |
 |---|---|
@@ -62,6 +75,11 @@ Messages under 4 KiB are left alone, and so is the atlas's log. A size then tell
 [Batches for a holder's own calls](batches.md) were the other choice for speculation's place, at 170 lines. They need eight such calls in a round, and a holder among 200 proxies has 150 a second.
 
 **The price** is paid by sales that cannot have guests: transactions, calls that name the hot object first, and any sale before `raise-version 4`.
-Their procedures run on the core's thread, and each visit has its own parcel.
+Their procedures run on the core's thread, and each visit has its own parcel. That costs them three tenths of their capacity, as the last row below shows.
+Those batches would probably win back most of it, since they once held 21,600.
 
 Early rejections stay. They answer 100,000 calls a second, which is more than twice what a holder can.
+
+## What stands in the way
+A guest's pin commits before its party leaves, which took about 35 ms on rented machines. A visit's give does the same.
+To send it earlier, a home's new leader would have to fence a host on another continent before it served, as it does its neighbours for express parcels.
