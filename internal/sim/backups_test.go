@@ -1,7 +1,3 @@
-// A simulation has one goroutine, so the race detector would only make it slow.
-
-//go:build !race
-
 package sim
 
 import (
