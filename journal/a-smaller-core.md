@@ -39,3 +39,10 @@ The digest of 30 seeds is unchanged. The simulator does not charge for maps, so 
 - We did not turn mechanisms off one by one. Nearly every one has a breakage that some test catches, which says that a test misses it, and not that a user would.
 
 The size comes from mechanisms. Only a design that needs fewer will shrink it much.
+
+## The parts of a replica
+`replica.Group` had 165 methods, and any of them could touch any field. It now has 73, which hand each message and tick to a part.
+Each part has its own state, and its argument above its type: `raftState`, `following`, `election`, and for one term as leader `quorum`, `leadership`, `handover`, `reconfiguration` and `echoes`.
+A part acts on the rest through the small interface `driver`. The digest of 30 seeds was the same after each of the two steps.
+
+They stay in one package, since they share Raft's log and configuration. The price is that only review keeps one part out of another's fields.

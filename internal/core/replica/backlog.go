@@ -21,31 +21,31 @@ type backlog struct {
 }
 
 // sendAppend sends an append of Raft's, or adds it to its follower's backlog.
-func (g *Group) sendAppend(to object.ProxyID, m *Message) {
-	b := &g.lead.follower(to).backlog
+func (l *leadership) sendAppend(to object.ProxyID, m *Message) {
+	b := &l.follower(to).backlog
 	switch w := b.waiting; {
 	case w != nil && w.Index+uint64(len(w.Entries)) == m.Index:
 		m.Index, m.LogTerm, m.Entries = w.Index, w.LogTerm, append(w.Entries, m.Entries...)
 		b.waiting = m
-	case len(m.Entries) > 0 && m.Index < g.vote.Commit && g.canSpare(to) && g.replicating(to):
+	case len(m.Entries) > 0 && m.Index < l.vote.Commit && l.canSpare(to) && l.replicating(to):
 		b.waiting = m
 	default:
 		b.waiting = nil // if there was one, Raft has gone back, and will make it again
-		g.lead.pacer.send(to, m)
+		l.pacer.send(to, m)
 	}
-	g.sendBacklog(to, b)
+	l.sendBacklog(to, b)
 }
 
 // canSpare reports whether the voters that answer and keep up make a quorum without some follower.
-func (g *Group) canSpare(id object.ProxyID) bool {
+func (q *quorum) canSpare(id object.ProxyID) bool {
 	keepsUp := func(voter object.ProxyID) bool {
-		f := g.lead.follower(voter)
-		return voter == g.host.Self || voter != id && g.host.Now-f.heard < silence && (g.healthy(voter) || f.acked.sure >= g.vote.Commit)
+		f := q.follower(voter)
+		return voter == q.host.Self || voter != id && q.host.Now-f.heard < silence && (q.healthy(voter) || f.acked.sure >= q.vote.Commit)
 	}
 	needs := func(voters []object.ProxyID) bool {
 		return slices.Contains(voters, id) && count(voters, keepsUp) <= len(voters)/2
 	}
-	return !needs(g.config.Voters) && !needs(g.config.Outgoing)
+	return !needs(q.config.Voters) && !needs(q.config.Outgoing)
 }
 
 // replicating reports whether Raft sends a follower each entry as it comes.
@@ -54,10 +54,10 @@ func (r *raftState) replicating(id object.ProxyID) bool {
 }
 
 // sendBacklog sends as much of a follower's backlog as there is room for.
-func (g *Group) sendBacklog(to object.ProxyID, b *backlog) {
+func (l *leadership) sendBacklog(to object.ProxyID, b *backlog) {
 	for b.waiting != nil {
-		room := max(b.steps.Room(g.host.Now), b.credit)
-		if !g.canSpare(to) {
+		room := max(b.steps.Room(l.host.Now), b.credit)
+		if !l.canSpare(to) {
 			room = batchBytes
 		}
 		if room <= 0 {
@@ -65,8 +65,8 @@ func (g *Group) sendBacklog(to object.ProxyID, b *backlog) {
 		}
 		m, bytes := b.cut(min(room, batchBytes))
 		b.credit = max(b.credit-bytes, -batchBytes)
-		b.steps.Sent(m.Index+uint64(len(m.Entries)), bytes, g.host.Now)
-		g.lead.pacer.send(to, m)
+		b.steps.Sent(m.Index+uint64(len(m.Entries)), bytes, l.host.Now)
+		l.pacer.send(to, m)
 	}
 	b.credit = 0
 }
@@ -102,7 +102,7 @@ func (g *Group) Flush() (index uint64, followers []object.ProxyID) {
 	}
 	for _, id := range g.config.Members() {
 		g.lead.pacer.sendHeld(id, g.lead.pacer.of(id))
-		if g.streamsTo(id) {
+		if g.lead.streamsTo(id) {
 			followers = append(followers, id)
 		}
 	}
@@ -112,17 +112,17 @@ func (g *Group) Flush() (index uint64, followers []object.ProxyID) {
 // Flushed reports whether the entries up to an index have left the links.
 func (g *Group) Flushed(index uint64) bool {
 	return g.lead != nil && !slices.ContainsFunc(g.config.Members(), func(id object.ProxyID) bool {
-		return g.lead.follower(id).acked.any < index && g.streamsTo(id)
+		return g.lead.follower(id).acked.any < index && g.lead.streamsTo(id)
 	})
 }
 
 // StreamsInVain reports whether Flushed waits for a follower that has probably died. One that is only slow keeps answering.
 func (g *Group) StreamsInVain() bool {
-	return g.lead != nil && slices.ContainsFunc(g.config.Members(), func(id object.ProxyID) bool { return g.missing(id) && g.streamsTo(id) })
+	return g.lead != nil && slices.ContainsFunc(g.config.Members(), func(id object.ProxyID) bool { return g.lead.missing(id) && g.lead.streamsTo(id) })
 }
 
 // streamsTo reports whether a follower answers, and is sent each entry as it comes.
-func (g *Group) streamsTo(id object.ProxyID) bool {
-	f := g.lead.follower(id)
-	return id != g.host.Self && f.heard != 0 && g.host.Now-f.heard < abandonedAfter && !f.lagging && g.replicating(id)
+func (q *quorum) streamsTo(id object.ProxyID) bool {
+	f := q.follower(id)
+	return id != q.host.Self && f.heard != 0 && q.host.Now-f.heard < abandonedAfter && !f.lagging && q.replicating(id)
 }

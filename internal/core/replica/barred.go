@@ -59,22 +59,22 @@ func (c *Config) setStanding(id object.ProxyID, to standing) {
 }
 
 // reviewStandings proposes one step for one voter, if any is due.
-func (g *Group) reviewStandings(removed func(object.ProxyID) bool) {
-	voters := g.config.Voters
-	remains := func(id object.ProxyID) bool { return !removed(id) && g.healthy(id) }
+func (c *reconfiguration) reviewStandings(removed func(object.ProxyID) bool) {
+	voters := c.config.Voters
+	remains := func(id object.ProxyID) bool { return !removed(id) && c.healthy(id) }
 	for _, id := range voters {
 		var next standing
-		switch unwanted := removed(id) && id != g.host.Self; {
-		case !unwanted && g.config.excuses(id), unwanted && !g.config.bars(id) && count(voters, remains) > len(voters)/2:
+		switch unwanted := removed(id) && id != c.host.Self; {
+		case !unwanted && c.config.excuses(id), unwanted && !c.config.bars(id) && count(voters, remains) > len(voters)/2:
 			next = barred
-		case !unwanted && g.config.bars(id):
+		case !unwanted && c.config.bars(id):
 			next = counted
-		case unwanted && g.config.bars(id) && !g.config.excuses(id):
+		case unwanted && c.config.bars(id) && !c.config.excuses(id):
 			next = excused
 		default:
 			continue
 		}
-		g.proposeConfig(g.config.Plan, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeUpdateNode, []object.ProxyID{id}), byte(next))
+		c.proposeConfig(c.config.Plan, raftpb.ConfChangeTransitionAuto, changes(raftpb.ConfChangeUpdateNode, []object.ProxyID{id}), byte(next))
 		return
 	}
 }

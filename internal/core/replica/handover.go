@@ -24,6 +24,20 @@ const (
 	headStart = time.Second
 )
 
+// handover passes a leadership on. An invited candidate asks for votes in spite of the lease, so from its beginning the leader
+// neither serves nor counts on that lease. Nothing takes an invitation back, so it ends only with the term.
+// It is otherwise an ordinary election, which a transferee that lacks an entry loses.
+type handover struct {
+	*quorum
+	group driver
+
+	// transferee is the voter that is being asked to take over. Setting it gives up
+	// the lease for the rest of the term.
+	transferee        object.ProxyID
+	transferSince     time.Duration
+	transfereeInvited bool
+}
+
 // Return hands leadership to the first voter that is preferred to this one, is steady and has room.
 func (g *Group) Return(order []object.ProxyID) {
 	for i, id := range before(order, g.host.Self) {
@@ -64,7 +78,7 @@ func (g *Group) Yield(order []object.ProxyID) {
 // canTakeOver reports whether this replica could now begin a handover to another.
 func (g *Group) canTakeOver(id object.ProxyID) bool {
 	return g.lead != nil && g.lead.transferee == 0 &&
-		id != g.host.Self && slices.Contains(g.config.Voters, id) && g.healthy(id) && !g.missing(id)
+		id != g.host.Self && slices.Contains(g.config.Voters, id) && g.lead.healthy(id) && !g.lead.missing(id)
 }
 
 // beginHandover gives up the lease at once.
@@ -74,43 +88,37 @@ func (g *Group) beginHandover(to object.ProxyID) {
 	g.lead.pacer.stopped = true
 }
 
-// missing reports whether a follower has probably just died.
-func (g *Group) missing(id object.ProxyID) bool {
-	return g.host.Suspected(id) || g.host.Now-g.lead.follower(id).heard > transfereeTimeout
-}
-
 // continueHandover invites the transferee to campaign, once the entries under way are applied.
 // An unfit leader would be long about that, and nothing is served meanwhile, so it leaves them to the transferee.
 // An invitation cannot be taken back, so if the transferee goes missing, this replica
 // needs a new term to serve again.
-func (g *Group) continueHandover() {
-	l := g.lead
-	if l == nil || l.transferee == 0 {
+func (h *handover) continueHandover() {
+	if h.ended || h.transferee == 0 {
 		return
 	}
-	switch waited := g.host.Now - l.transferSince; {
+	switch waited := h.host.Now - h.transferSince; {
 	case waited > handoverTime:
-		g.StepDown()
-	case g.missing(l.transferee) && !g.host.DiskLags():
-		g.campaignAgain()
-	case l.transfereeInvited || waited == 0:
-	case waited > ballotTime || g.host.Fitness == fitness.Unfit:
-		l.transfereeInvited = true
-		g.inviteUnacknowledged()
-		g.raft.TransferLeader(uint64(l.transferee))
-	case g.applied == g.log.last():
-		l.transfereeInvited = true
-		g.raft.TransferLeader(uint64(l.transferee))
+		h.group.StepDown()
+	case h.missing(h.transferee) && !h.host.DiskLags():
+		h.group.campaignAgain()
+	case h.transfereeInvited || waited == 0:
+	case waited > ballotTime || h.host.Fitness == fitness.Unfit:
+		h.transfereeInvited = true
+		h.inviteUnacknowledged()
+		h.raft.TransferLeader(uint64(h.transferee))
+	case h.applied == h.log.last():
+		h.transfereeInvited = true
+		h.raft.TransferLeader(uint64(h.transferee))
 	}
 }
 
 // inviteUnacknowledged invites a transferee that has been sent the whole log. Raft would wait for
 // its acknowledgement, but a leader that is seconds behind with its input hears that too late.
 // Should the transferee lack an entry after all, it loses the election, like any other candidate.
-func (g *Group) inviteUnacknowledged() {
-	to, last := g.lead.transferee, g.log.last()
-	if p := g.progress(to); p.Match < last && p.Next > last {
-		g.host.Send(to, &Message{Group: g.id, Type: uint8(raftpb.MsgTimeoutNow), Term: g.lead.term})
+func (h *handover) inviteUnacknowledged() {
+	to, last := h.transferee, h.log.last()
+	if p := h.progress(to); p.Match < last && p.Next > last {
+		h.host.Send(to, &Message{Group: h.id, Type: uint8(raftpb.MsgTimeoutNow), Term: h.term})
 	}
 }
 

@@ -61,7 +61,7 @@ func (g *Group) AskRelease(leader object.ProxyID) bool {
 
 func (g *Group) hearReleaseRequest(from object.ProxyID, m *Message) {
 	switch {
-	case !g.Serving() || !g.configSettled() || slices.Contains(g.config.Members(), from):
+	case !g.Serving() || !g.lead.configSettled() || slices.Contains(g.config.Members(), from):
 	case m.Term > g.lead.term:
 		g.campaignAgain() // the replica reached a later term before it was let go, and would ignore an answer from this one
 	default:

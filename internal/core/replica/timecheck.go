@@ -35,7 +35,7 @@ func (g *Group) AskTime() (stamp time.Duration) {
 	if l == nil {
 		return g.host.Now // and nothing will answer
 	}
-	stamp = g.newStamp()
+	stamp = l.newStamp()
 	l.urgentStamp = stamp
 	g.Confirm(func() {
 		if _, checked := g.WallSince(stamp); !checked {
@@ -101,10 +101,10 @@ func (k *timekeeper) refereesDue() []object.ProxyID {
 	return all
 }
 
-func (g *Group) askReferees() {
-	for _, id := range g.refereesDue() {
-		if id != g.host.Self {
-			g.host.Send(id, &Message{Group: g.id, Type: uint8(msgAskClock), Term: g.lead.term, Stamp: g.stamp()})
+func (l *leadership) askReferees() {
+	for _, id := range l.clocks.refereesDue() {
+		if id != l.host.Self {
+			l.host.Send(id, &Message{Group: l.id, Type: uint8(msgAskClock), Term: l.term, Stamp: l.stamp()})
 		}
 	}
 }
