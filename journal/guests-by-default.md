@@ -49,7 +49,8 @@ But the replies of one entry are much alike. S2 leaves 28% of an entry and 32% o
 | In the entry | Once, and the disks gain too. But on the one thread that is full, and no search of a disk for an erased value would mean anything |
 | Only while a link has a backlog | A socket shows that only once the kernel's buffers are full, and so after the harm |
 
-Messages under 4 KiB are left alone, and so is the atlas's log. A size then tells an eavesdropper little, since it is that of some dozen shoppers' calls together.
+Messages under 4 KiB are left alone, and so is the atlas's log. A packet's size can still tell whether a writer's text matches another's in the same entry, to somebody who also watches the links.
+In a sale dozens of calls blur that. We did not try it, and [the manual](../docs/security.md) names the risk.
 
 ## On real processes
 `fletch-lab holder` on a quiet machine of 32 cores, three runs of each in turn, with new seeds. All twelve histories were right. The first four rows are the last three steps of a steady 18,000 writes a second.
