@@ -26,6 +26,10 @@ The timed simulator played these with checked histories, and a twentieth of each
 | `sudden-tenth`, 15 regions of 10, `--scale 0.004` | 201 to 204 | all 4, with one or two each | |
 | those four with `--replicas 7`, played only to 50 s | | 2. In 203 it was the sale's own shelf | |
 | `crash-waves`, 15 regions of 10 | 201 to 204 | none | 307 ms, 0.9 s |
+| `sudden-tenth`, 10 regions of 4, at 2bcd26dd | 301 to 320 | 4: 303, 314, 315 and 317. In 315 it was four shelves | 874 ms, 1.3 s |
+| `crash-waves`, the same | 301 to 320 | none | 327 ms, 1.0 s |
+| `region-loss`, the same | 301 to 320 | none | 332 ms, 2.0 s |
+| `rolling-deploy`, the same | 301 to 320 | none | 477 ms, 1.4 s |
 
 Every seed that missed the goal had a shelf that had lost most of its voters at one instant. In the five whose timelines we read, it served by itself 2 s after they were started, and the backlog was gone a second later.
 On 150 proxies, 0.4% to 2.9% of the phase's operations waited over a second.
