@@ -18,7 +18,7 @@ Three runs each, in turn, with `--seconds 0.2`. Six more proxies, in 3 regions o
 | Regional reads' median | 24 | 45.2, 53.4, 51.5 | 29.7, 27.5, 28.2 |
 | µs an operation | 520 | 1,098, 1,063, 1,071 | 894, 927, 932 |
 
-The machine was fuller than in the runs below, and its host took more: 28 to 72 s of the processors' time in each old run. The newer build has all the other work up to then.
+The machine was fuller than in the runs below, and its host took more: 28 to 72 s of the processors' time in each old run. The newer build has all the other work up to then, and the later heartbeat below.
 With less stolen, 1505b3b5b had medians of 23.9 to 33.9 ms and 815 to 929 µs, against 36.5 to 65.1 and 1,058 to 1,093. Runs this short include the first check of many shoppers' tokens.
 
 **Saturated cores were not measured well.** We ran three searches of `capacity` side by side, on three cores each, and in two rounds of three no step held, with up to 26% stolen.
@@ -74,13 +74,16 @@ Real reads took 0.7, 0.8 and 2.8 ms at the median. On the simulator the median a
 But a story gave a stale read whenever both machines that timed the lease were frozen, and one host may carry both. Two hundred fault seeds did not notice. Halden asked for never.
 
 **A read that waits for no append** (commit ff7e4bedf) asks the far voter within 4 ms, and not half a round trip. On the simulator reads' median went from 26.6 to 24.5 ms, and an operation from 542 to 577 µs.
-Nobody notices 2 ms, so it lost. Its other half stays: the near voter's heartbeat is put off for 8 ms. By itself that took 3 regions of 4 from 551 to 543 µs, and no wait grew.
+Nobody notices 2 ms, so it lost.
+
+**A later heartbeat for the near voter** (commit 83bcbcbb7) spares two fifths of those, and took 3 regions of 4 from 551 to 543 µs. That is too little for a rule, and it took the saving of going straight to holders just below its test's 6%.
+To let bookkeeping wait a tick for another's witness saved nothing.
 
 **Syncs that overlap** were not built. Two direct writes at once took 0.29 ms each, against 0.25 alone, so the disk allows it. But on 120 rented proxies a sync took 0.7 ms at the median and 1.2 on average, and one was under way 40% of the time.
 By their histogram a record waits 0.8 ms for the one before, so a checkout would gain 1.6 at most. And a start could no longer tell a lost write from one that was overtaken. A leader sends before it has synced already.
 
 ## What stands in the way
-**Two syncs in series,** a voter's and [a witness's](a-witness-on-the-way.md), and four hops within regions. The p99 is the way through two couriers: in the simulator's traces, all else is under 6 ms of 178.
+**Two syncs in series,** a voter's and [a witness's](a-witness-on-the-way.md), and four hops within regions. The p99 is the way through two couriers: in four of the simulator's traces, the hops within regions were 2 to 6 ms of 178.
 
 **Packets.** This is what an operation causes on the simulator. Nearly each packet wakes a proxy, and so does each sync.
 
@@ -89,7 +92,7 @@ By their histogram a record waits 0.8 ms for the one before, so a checkout would
 | 10 regions of 4 | 1.2 | 0.6; 1.0 | 0.3; 0.4 | 0.5 | 4.0 | 0.9 | 4.8 |
 | 40 regions of 2 | 0.8 | 0.7; 1.2 | 0.7; 0.9 | 1.1 | 5.7 | 1.6 | 7.4 |
 
-That was before the near heartbeats were put off, which saves two fifths of them. Real proxies also wake once more for each far packet, to emulate its delay.
+Real proxies also wake once more for each far packet, to emulate its delay.
 
 **Nothing is batched at this load.** A proxy gets 375 operations a second, and wakes for nearly each packet and sync. A profile of nine real proxies, with the kernel, in percent:
 
