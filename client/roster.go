@@ -21,7 +21,6 @@ type roster struct {
 	mu     sync.Mutex
 	failed []time.Time
 	signs  []signs
-	turn   int // of the writes that are spread
 }
 
 // signs are the signs of life that a client has had from a proxy.
@@ -35,14 +34,6 @@ type signs struct {
 
 func newRoster(urls []string) *roster {
 	return &roster{urls: urls, failed: make([]time.Time, len(urls)), signs: make([]signs, len(urls))}
-}
-
-// next gives each URL in turn.
-func (r *roster) next() string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.turn = (r.turn + 1) % len(r.urls)
-	return r.urls[r.turn]
 }
 
 func (r *roster) learnRun(proxy int, run string) {

@@ -76,7 +76,7 @@ func (e *Engine) Write(ctx context.Context, w Write) error {
 				return struct{}{}, err
 			}
 		}
-		err = w.Send(client.WithID(id), client.WithPriority(client.Low), client.Spread())
+		err = w.Send(client.WithID(id), client.WithPriority(client.Low))
 		if failure, failed := errors.AsType[*client.Error](err); failed && failure.Outcome == client.Unknown {
 			w.ID = failure.ID
 		}
