@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -88,14 +89,15 @@ func (j *Job) HasKeys() bool { return j.ledger.last != "" }
 func (j *Job) callAll(ctx context.Context) error {
 	earlier, last := maps.Clone(j.ledger.open), j.ledger.last
 	j.done = j.ledger.counts.Total()
+	unpaced := bulk.New(j.Cluster, bulk.Limits{Parallel: 1, Patience: j.Patience}) // the second pass calls few keys, so it needs no small pages
 	return j.engine.Run(ctx, func(ctx context.Context, start bulk.Start) error {
 		for _, key := range slices.Sorted(maps.Keys(earlier)) {
 			if err := start(func(ctx context.Context) error { return j.callAgain(ctx, key, earlier[key].id) }); err != nil {
 				return err
 			}
 		}
-		for _, after := range []string{last, ""} {
-			for key, err := range j.ledger.unentered(j.engine.Keys(ctx, j.Scope, after)) {
+		for _, pass := range []iter.Seq2[string, error]{j.engine.Keys(ctx, j.Scope, last), unpaced.Keys(ctx, j.Scope, "")} {
+			for key, err := range j.ledger.unentered(pass) {
 				if err == nil {
 					_, err = j.ledger.add(line{Key: key})
 				}
