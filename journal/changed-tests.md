@@ -849,6 +849,9 @@ A second reader compared the named tests that changed, and agrees. Of those that
 The saving has really shrunk: those seeds gave 6.6 to 7.6% at 8ec7f463, and give 5.9 to 6.9. An operation costs 4% less without it than it did, and 3.5% less with it.
 A second reader judged the new test **easier**, since it passes code that the old one refused. It tests a cost, and no fault.
 
+It has its old demand back, and the mean is a test of its own, with the same limit. At 7f5b1b6bf seed 1 gives 6.8%, and the mean 6.2.
+Both judge a ratio, so a change that helps everybody can fail them. At 6f7c89985 an operation cost 722 µs in place of 734, and 678 in place of 688 when sent straight, which is a saving of 5.99%.
+
 ## The shortcut's differential test, and a revoked token
 | Test | A second reader's verdict |
 |---|---|
