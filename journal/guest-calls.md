@@ -103,3 +103,4 @@ read, write, delete, watch and list the carts whose guests are out. A build that
 
 Two bugs were planted to test the testing. That in a backup's part was found at once. That in `Supersede` was missed by the first four recoveries, since a holder that survives still logs the replies
 that reach it. The scenarios now cut those off first, and find it. They are kept as `guests*`. Full memory was not reached.
+The faults, churn, feeds and backups were then played again on what came with the default: calls that find their keys, and batches that span rounds. Some 67,000 more guests gave no wrong answer.

@@ -34,6 +34,16 @@ The file is also the set of called keys that the second pass needs. It is a few 
 
 That was one run each, with three proxies. A thousand keys end before the window has opened all its connections.
 
+**Memory goes with the calls under way, and not with the keys.** Each has a connection and its goroutines, about 55 KiB. To show that, a stand-in answered the listings and the calls, and `--parallel` was fixed. Each figure is one run.
+
+| Calls under way | 64 | 64 | 256 | 256 |
+|---|---|---|---|---|
+| Keys | 1,000 | 30,000 | 30,000 | 1,000,000 |
+| At most, MiB, of which 30 are the program's file | 44 | 46 | 56 | 61 |
+| The live heap, MiB | 3 | 4 | 7 | 7 |
+
+So with the default of 1,024 a long job still takes more than a short one. HTTP/2 in the Go client would save most of that.
+
 ## The archive
 The first sketch deleted a key on condition of its version. After a crash, and once the receipt has expired, an absent key then does not say whose delete that was.
 So the value is always replaced by a marker first, which can be recognised, and `--delete` removes the marker in a second write. The marker had to be the default anyway, since an absent order looks new.
@@ -59,3 +69,16 @@ It now goes by the quickest tenth, allows 10 ms, and starts tasks evenly.
 
 **So both goals are now missed.** The sale's p99 still rises by two thirds, and the job is 4.6 times as fast as the script, where five was asked. We kept the new window, since the sale matters more.
 A `--rate` is what protects a sale: the script's 650 calls a second cost it 2 ms.
+
+## A second look
+These runs had ten proxies on three cores of a busy machine. They count processor time and order well, and say nothing of a sale's p99.
+
+| Suspect | Seen | |
+|---|---|---|
+| One proxy takes all requests, and is the sale's too | it uses about 0.2 ms more for each call than the others. At 2,600 a second that is over half of the one processor which a proxy usually has | **the likeliest cause.** It fits the delays of 1, 12 and 30 ms at 650, 2,600 and 3,900 calls a second |
+| The pages of 10,000 keys | listings alone left the sale as it was | no cause |
+| The window itself | it grows until it sees a queue of 5 to 10 ms | so a job without `--rate` costs a sale at least that |
+| The second pass | with a `--rate` under 1,000 it took small pages, and called nothing for 3.5 s of 15 | mended. Without a rate it is still the last 2.5 s of 50,000 keys |
+
+**To spread the writes over all proxies failed** (ba4d4d50d). It levelled their processor time, but 6,000 keys took 11.3 s, where one proxy took 7.0, in one run each.
+The quickest tenth then mixes pairs of regions, so the window probably takes distance for a queue. It needs a window for each proxy, or the cluster's own word of its queues.

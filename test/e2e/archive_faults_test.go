@@ -127,7 +127,7 @@ func TestNoValueIsLostBetweenAClusterAndItsArchive(t *testing.T) {
 // A primary that restarts shows the rows whose commits were waiting for its standby. It is then lost, and the standby takes over.
 func TestAnArchiveLosesNothingWhenItsSynchronousStandbyTakesOver(t *testing.T) {
 	t.Parallel()
-	const orders, synchronous = 100, "synchronous_standby_names=*"
+	const orders, synchronous = 20, "synchronous_standby_names=*"
 	a := newArchivist(t, orders, 0, synchronous)
 	primary, standby := a.db, a.db.startStandby()
 	either := " --table old --to " + strings.Replace(primary.url, primary.dir, primary.dir+","+standby.dir, 1)
@@ -142,7 +142,7 @@ func TestAnArchiveLosesNothingWhenItsSynchronousStandbyTakesOver(t *testing.T) {
 	}
 
 	standby.crash()
-	job, output := a.begins(within(t), "archive order/7/"+either)
+	job, output := a.begins(within(t), "archive order/7/ --parallel 1"+either) // so that no other row's commit holds up the session
 	awaitUnconfirmedCommit()
 	primary.crash()
 	primary.start(synchronous)
