@@ -165,6 +165,7 @@ These were written after the fact.
 | [the-door-before-the-token](the-door-before-the-token.md) | why a new JWT waits before it is checked |
 | [true-windows](true-windows.md) | windows that go by the whole wait, and retries on news of a loss in place of timers and a budget |
 | [shared-cores](shared-cores.md) | why a fleet on too few cores collapsed: turns, slices, and a crew that kept the core waiting |
+| [a-weak-holder](a-weak-holder.md) | why a sale came apart when its holder was too slow; what each doubtful loop is worth |
 | [clients-under-overload](clients-under-overload.md) | waiting for a turn, and holding back only what would be refused |
 
 ## Surviving strangers and bad code
