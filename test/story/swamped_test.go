@@ -271,3 +271,18 @@ func TestAnOperationThatHasChasedEnoughDragsNoBusyObjectToItsCart(t *testing.T) 
 		}
 	})
 }
+
+// A new leader hears the backlog of one region after another's, and must not take that for the sale's demand.
+func TestASaleMovesOnlyOnDemandThatOutlastsAFailover(t *testing.T) {
+	runSwamped(t, func(s *swamped) {
+		moved := story.Watch(s.Stage, story.Carries(s.block))
+		s.Machine(venue).Crash()
+		s.crowdAt = shopper
+		if s.Advance(8 * time.Second); moved.Any() {
+			t.Fatal("it has moved with the first operations that its new leader saw")
+		}
+		if s.Advance(15 * time.Second); !moved.Any() {
+			t.Error("it never follows its buyers")
+		}
+	})
+}

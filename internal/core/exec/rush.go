@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"time"
+
 	"github.com/halden-market/fletch/internal/core/admission"
 	"github.com/halden-market/fletch/internal/core/exec/access"
 	"github.com/halden-market/fletch/internal/core/object"
@@ -88,4 +90,10 @@ func (s *Shelf) asked(operations int) bool {
 
 // measuresRush reports whether this leader is so new that it has yet to see which objects are hot.
 // It takes the origins' word meanwhile. A sale's price book, which is never written, would seem light enough to carry off.
-func (s *Shelf) measuresRush() bool { return s.Env.Now-s.ledSince < inheritedFor }
+func (s *Shelf) measuresRush() bool { return s.LedFor() < inheritedFor }
+
+// LedFor is how long ago this leader's term began.
+func (s *Shelf) LedFor() time.Duration { return s.Env.Now - s.ledSince }
+
+// InRush reports whether the shelf is in one.
+func (s *Shelf) InRush() bool { return s.rush() != nil }

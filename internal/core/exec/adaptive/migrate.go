@@ -19,7 +19,24 @@ const (
 	residence = 1500 * time.Millisecond
 	// lull is how long ties must have been too few to keep an object, before it goes.
 	lull = 3 * time.Second
+	// A sale moves only if review after review has found a gain for lastingGain, and not within afterFailover of a change of leader.
+	lastingGain   = 2 * time.Second
+	afterFailover = 10 * time.Second
+	// missedReview is the time between two findings that shows a review without one.
+	missedReview = 450 * time.Millisecond
 )
+
+// gain is an unbroken run of reviews that would have moved a sale.
+type gain struct{ since, last time.Duration }
+
+// lasts takes one more, and reports whether the run is long enough.
+func (g *gain) lasts(now time.Duration) bool {
+	if now-g.last >= missedReview {
+		g.since = now
+	}
+	g.last = now
+	return now-g.since >= lastingGain
+}
 
 // soleUser names the proxy that a light object should move to, if it has been that
 // proxy's alone for a while.
