@@ -102,3 +102,17 @@ Real proxies also wake once more for each far packet, to emulate its delay.
 
 No function of ours has 1% to itself. Allocating and collecting are about 5%, spread over those, so the 8 to 15 kB of an operation are not the next step.
 Only fewer packets would halve this: fewer shelves, or rounds 2 ms apart, which saved a prototype 31% for 7 ms more. Both cost checkouts.
+
+## The other features
+Nine real proxies on four cores of a busy machine, in ms. A round trip is 20, and the command line takes 22 to start. Large is 218 kB, and the long jobs have 50,000 small objects and ran once.
+
+| | HTTP | Python | TypeScript | Command line |
+|---|---|---|---|---|
+| A read: small; large | 25; 26 | 23; 37 | 24; 37 | 48; 57 |
+| A write: small; large | 28; 44 | 29; 57 | 29; 59 | 67; 99 |
+| All keys | | 6,973, **now 820** | **now 850** | 1,160 |
+| All keys and values | | 7,133 | 7,242 | 7,728 |
+| An import; a backup | | | | 22,018; 3,998 |
+| `status`; `deploy`; `history`; a watch's first state | | | | 252; 407; 890; 195 |
+
+Two clients asked for pages of 1,000 keys, and now ask for 10,000. A page with values still reads 1,000 objects at most, one by one, and takes 140 ms. That and the import are the worst that is left.

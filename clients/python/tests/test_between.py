@@ -83,6 +83,19 @@ class Between(Case):
         self.assertRaises(Unknown, client.deploy, "m", "")
         self.assertRaises(Refused, list, client.keys("k"))
 
+    def test_a_listing_asks_for_large_pages_until_a_proxy_refuses_one(self):
+        too_many, paths = problem(400, "refused", "invalid"), []
+        answers = iter([answer(200, {"keys": ["k1"], "next": "k1"}), too_many, answer(200, {"keys": ["k2"], "next": "k2"}), too_many])
+
+        def note_path(request):
+            paths.append(request.path)
+            next(answers)(request)
+
+        keys = self.client(self.proxy(*[note_path] * 4)).keys("k")
+        self.assertEqual([next(keys), next(keys)], ["k1", "k2"])
+        self.assertRaises(Refused, next, keys)
+        self.assertEqual(["limit=10000" in path for path in paths], [True, True, False, False])
+
     @mock.patch("fletch._clock.cluster", Clock())  # which all clients of a process share
     def test_attempts_are_dated_from_the_last_operation_that_succeeded(self):
         told = int(time.time() * 1000) + 5000

@@ -93,6 +93,15 @@ test("an answer about something else is an error", async (t) => {
   await assert.rejects(client.keys("k").next(), { outcome: "refused" });
 });
 
+test("a listing asks for large pages until a proxy refuses one", async (t) => {
+  const tooMany = { outcome: "refused", code: "invalid", detail: "limit" };
+  const { client, seen } = await scripted(t, [[200, { keys: ["k1"], next: "k1" }], [400, tooMany], [200, { keys: ["k2"], next: "k2" }], [400, tooMany]]);
+  const keys = client.keys("k");
+  assert.deepEqual([(await keys.next()).value, (await keys.next()).value], ["k1", "k2"]);
+  await assert.rejects(keys.next(), { outcome: "refused" });
+  assert.deepEqual(seen.map((r) => r.url?.includes("limit=10000")), [true, true, false, false]);
+});
+
 test("attempts are dated from the last operation that succeeded", async (t) => {
   const told = Date.now() + 5_000;
   const old = { "Fletch-Time": told - 5_000 };
