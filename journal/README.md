@@ -234,6 +234,7 @@ These were written after the fact.
 | [the-crew](the-crew.md) | serving requests without a goroutine for each |
 | [the-shortcut](the-shortcut.md) | running procedures without the interpreter |
 | [the-shortcuts-own-values](the-shortcuts-own-values.md) | values that need no allocation, and why hot values are not kept decoded |
+| [batches-between-rounds](batches-between-rounds.md) | where a full holder's time goes, guests that run while the thread does other work, and the last figures of one event |
 | [batches](batches.md) | running calls in one order on all spare processors, why they did not replace speculation at first, and the benchmark of one holder |
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
 | [fresh-memory](fresh-memory.md) | why another thread fetches the memory that a busy heap grows into |

@@ -38,7 +38,7 @@ We did not profile them. Three things are known to be back on the core's thread:
 
 ## What stands in the way
 Without guests, the core's own 40 µs for a visit. With them, a round waits for its batch, and a batch lasts as long as the chain of checkouts on the event's counter.
-In that profile the core ran nearly half of the calls itself, and waited a further 3% of the process's time. Batches that overlap rounds would hide the rest of a round behind the chain.
+In that profile the core ran nearly half of the calls itself, and waited a further 3% of the process's time. [Batches now overlap rounds](batches-between-rounds.md).
 
 ## The timed simulator
 | Cost | Was | Is | Fitted to |
