@@ -20,7 +20,7 @@ Only the last was built.
 | `ctx.later` with another key | checked when it is made, or it would still fetch that object and hold up its erasure |
 | `ctx.later` to another module | refused, since that module would trust `ctx.scheduled`. A literal name is refused at the deploy, or it would keep the other module from dropping that procedure |
 | `ctx.send` | only to the endpoint with the module's name, which an admin registers |
-| `allow_read` | its pattern must start with a prefix. A prefix has no `@`, since `a@*` also fits `a` |
+| `allow_read`, [`allow_call`](bugs/bug-2860-a-confined-module-tells-other-versions.md) | each pattern must start with a prefix. A prefix has no `@`, since `a@*` also fits `a` |
 | `load` | takes only files of the same bundle, which can declare nothing |
 | A rollback to a version from before the confinement | the token is held to the old source as to a new one |
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,7 +42,7 @@ func newTokenCreate() *cobra.Command {
 	cmd.Flags().StringSliceVar(&spec.Scopes, "scope", nil, "what it may do: `scopes` among read, write, call, monitor, deploy and admin")
 	cmd.Flags().StringSliceVar(&spec.Prefixes, "prefix", nil, "`prefixes` of the keys that it may touch (default: all)")
 	cmd.Flags().StringSliceVar(&spec.Procedures, "procedure", nil, "the `procedures` that it may call, like shop.hold or shop.* (default: all)")
-	modules := cmd.Flags().StringSlice("module", nil, "the `modules` that it may deploy or call: short for --procedure MODULE.*")
+	modules := cmd.Flags().StringSlice("module", nil, "the `modules` that it may deploy or call")
 	cmd.Flags().IntVar(&spec.Rate, "rate", 0, "the `requests` a second that it may send to one proxy (default: any number)")
 	cmd.Flags().IntVar(&spec.Connections, "connections", 0, "the `number` that it may have open at one proxy (default: up to half of all)")
 	cmd.Flags().StringVar(&spec.TTL, "ttl", "", "how long it lasts, a `duration` like 720h (default: for ever)")
@@ -49,6 +50,12 @@ func newTokenCreate() *cobra.Command {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scope", scopes))
 	withCluster(cmd, func(ctx context.Context, c *client.Client, out *printer, args []string) error {
 		spec.Name = args[0]
+		for _, name := range spec.Procedures {
+			if module, whole := strings.CutSuffix(name, ".*"); whole && slices.Contains(spec.Scopes, "deploy") {
+				return hinted(fmt.Errorf("with the scope deploy, --procedure %s would let the token replace that module", name),
+					"name each procedure that it may only call, or say --module "+module)
+			}
+		}
 		for _, module := range *modules {
 			spec.Procedures = append(spec.Procedures, module+".*")
 		}

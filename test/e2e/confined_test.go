@@ -35,6 +35,7 @@ func TestATokenThatDeploysOneModuleReachesOnlyItsPrefix(t *testing.T) {
 	admin.types("deploy "+file(prying), 0, "version 1")
 	admin.types("deploy --module shop "+file(prying), 0, "version 1")
 	admin.types("token create ci --scope deploy --module merch", 1, "needs prefixes")
+	admin.types("token create ci --scope deploy,call --module merch --procedure shop.* --prefix merch/", 1, "replace that module")
 	var token client.Token
 	check(t, json.Unmarshal([]byte(admin.types("token create ci --scope deploy,call --module merch --prefix merch/ --json", 0, "")), &token))
 	team := c.terminal(name, token.Secret)
@@ -44,6 +45,7 @@ func TestATokenThatDeploysOneModuleReachesOnlyItsPrefix(t *testing.T) {
 	team.types("deploy "+file("confine('merch/', 'account/')\n"+prying), 1, "confine(")
 	team.types("deploy "+file("confine('merch')\n"+prying), 1, "confine(")
 	team.types("deploy "+file(confined+"allow_read('account/*')"), 1, "outside")
+	team.types("deploy "+file(confined+"allow_call('copy', read = ['account/*'])"), 1, "outside")
 	team.types("deploy "+file(confined+"def f(objects, args, ctx): ctx.later(0, 'shop.copy')"), 1, "only its own")
 	for _, line := range []string{"deploy --module shop " + file(confined), "procedures show shop", "procedures remove shop", "procedures rollback shop --to 1"} {
 		team.types(line, 1, "only the modules")

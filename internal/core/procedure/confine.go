@@ -8,13 +8,14 @@ import (
 
 	"go.starlark.net/starlark"
 
+	"github.com/halden-market/fletch/internal/core/allow"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
 // bounds are the prefixes that a module has given to confine, or none. They are part of its source,
 // so whatever brings that back, as a rollback or a restore does, brings them too.
 //
-// A confined module sees and writes only keys within them, lets users read no others, schedules
+// A confined module sees and writes only keys within them, lets users read or name no others, schedules
 // only its own procedures, and sends only to the endpoint that has its name.
 type bounds []string
 
@@ -39,6 +40,23 @@ func (b *rulebook) confine(args starlark.Tuple, kwargs []starlark.Tuple) error {
 func (b bounds) admit(keys ...object.Key) error {
 	if at := slices.IndexFunc(keys, func(key object.Key) bool { return !object.Covered(b, string(key)) }); at >= 0 {
 		return fmt.Errorf("%s is outside the prefixes that the module is confined to", keys[at])
+	}
+	return nil
+}
+
+// admitRules cannot leave those of calls to the run: even a rejection tells its keys' versions, and leaves a receipt.
+func (b bounds) admitRules(rules allow.Rules) error {
+	for _, read := range rules.Reads {
+		if err := b.admit(object.Key(read.String())); err != nil {
+			return fmt.Errorf("allow_read: %w", err)
+		}
+	}
+	for _, call := range rules.Calls {
+		for _, position := range slices.Concat(call.Write, call.Read, call.NeedWrite, call.NeedRead) {
+			if err := b.admit(object.Key(position.String())); err != nil {
+				return fmt.Errorf("allow_call: %w", err)
+			}
+		}
 	}
 	return nil
 }

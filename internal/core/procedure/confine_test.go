@@ -60,3 +60,18 @@ func TestAModuleIsConfinedOnceAndLetsUsersReadNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestAConfinedModuleLetsUsersNameNoOtherKey(t *testing.T) {
+	for keys, allowed := range map[string]bool{
+		`write = ["merch/{sub}", many("merch/*")], need_read = ["merch/**"]`: true,
+		`read = ["account/*"]`:                           false,
+		`write = ["merch/a", many("{a}/*")]`:             false,
+		`write = ["merch/a"], need_write = ["**"]`:       false,
+		`write = ["merch/a"], need_read = ["account/*"]`: false,
+	} {
+		_, err := Compile("merch", "allow_call('f', "+keys+")\nconfine('merch/')\ndef f(objects, args): pass")
+		if (err == nil) != allowed || err != nil && !strings.Contains(err.Error(), "outside") {
+			t.Errorf("%s gives %v", keys, err)
+		}
+	}
+}

@@ -205,12 +205,7 @@ func (b *rulebook) close(procedures map[string]*starlark.Function) error {
 			return fmt.Errorf("signature names %.80q, which is not a procedure of this module", function)
 		}
 	}
-	for _, read := range b.Reads {
-		if err := b.bounds.admit(object.Key(read.String())); err != nil {
-			return fmt.Errorf("allow_read: %w", err)
-		}
-	}
-	return nil
+	return b.bounds.admitRules(b.Rules)
 }
 
 // admit returns why a user's call may not run. Its origin has checked it already, but perhaps
