@@ -139,3 +139,7 @@ In the doubled sale a sick generator was also up to 26 s late, so its p99 says l
 
 **The watchers' figures are void.** In all three reports most watchers lost their streams, while nearly all proxies of the first had called none stale. The two machines that played 10,000 each were full.
 Two reports count 6 and 28 watchers as violations, since the lab blames a silent stream on its proxy. Each of those clients had said stale. Give a rented machine of three cores 5,000 watchers.
+
+## With guests and the mended overload: the question for 400 proxies
+Guest calls are now the default, a slow holder keeps its sale together, a full gate sends its overflow to a neighbour, and rounds are no longer put off on a machine with idle time.
+One machine cannot play the whole sale, nor hosts that steal unevenly. **Is `record-sale` now carried, and where does its time go? And does `flapping-region` end, on machines like those on which it collapsed?** Each is played once, early enough to act on.
