@@ -12,7 +12,8 @@ import (
 //
 // If that fails and the next death would strand it, it gives up the places of the dead, which copies nothing: three voters
 // of three bear a death, and three of five do not. Only if those are in too few regions does it take the room of a rescue.
-// It gets its places back as a planned step, and so takes no room that another has needed.
+// A lost region allows no last resort: all its shelves would take that at once, and its neighbours would refuse writes.
+// A shelf gets its places back as a planned step, and so takes no room that another has needed.
 func (p voterPlanner) makeDo(s *atlas.Shelf) {
 	alive := slices.DeleteFunc(slices.Clone(s.Voters), p.layout.lost)
 	if len(alive) == len(s.Voters) || p.replaceOne(s, repair) || len(alive) > len(s.Voters)/2+1 {
@@ -20,9 +21,14 @@ func (p voterPlanner) makeDo(s *atlas.Shelf) {
 	}
 	if p.canDoAlone(s, alive) {
 		p.assign(s, alive)
-	} else {
-		p.replaceOne(s, rescue)
+	} else if !p.replaceOne(s, rescue) && !slices.ContainsFunc(s.Voters, p.layout.inLostRegion) {
+		p.replaceOne(s, lastResort)
 	}
+}
+
+// inLostRegion reports whether no proxy of another's region is heard.
+func (l *layout) inLostRegion(id object.ProxyID) bool {
+	return !slices.ContainsFunc(l.proxies[l.atlas.Proxy(id).Region], func(up object.ProxyID) bool { return !l.silent(up) })
 }
 
 // replaceOne gives a lost voter's place to the cheapest proxy that has room, and reports whether there was one.
