@@ -143,3 +143,43 @@ Two reports count 6 and 28 watchers as violations, since the lab blames a silent
 ## With guests and the mended overload: the question for 400 proxies
 Guest calls are now the default, a slow holder keeps its sale together, a full gate sends its overflow to a neighbour, and rounds are no longer put off on a machine with idle time.
 One machine cannot play the whole sale, nor hosts that steal unevenly. **Is `record-sale` now carried, and where does its time go? And does `flapping-region` end, on machines like those on which it collapsed?** Each is played once, early enough to act on.
+
+### At f9a68f21: right, but not carried
+One run of `record-sale`, with seed 9803, on the machines of the first run. The watchers had five cores to a machine, and the four slowest of 65 generators were left out beforehand.
+It cost 213 core-hours, so `flapping-region` was put off. All 43.7 million operations passed their check, but **708,351 were never answered.** [The report](reports/time/record-sale-400-f9a68f21.json.gz) gives this table.
+
+| Phase | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Offered; answered, a second | 239858; 238731 | 500018; 496400 | 500047; 468193 | 500122; 445522 | 219820; 278838 |
+| Never answered | 0 | 99 | 427172 | 279976 | 1104 |
+| Shoppers' checkouts: median; p99, ms | 44.5; 314.0 | 88.2; 1180.8 | 147.8; never | 237.0; never | 74.9; 5033.5 |
+| The generator's lateness: median; p99, ms | 0.1; 19.2 | 0.4; 215.4 | 2.9; 743.9 | 14.3; 3926.7 | 0.4; 3386.1 |
+| Processor time for an operation, µs | 859 | 587 | 737 | 821 | 1013 |
+| Traced checkouts | 9234 | 30522 | 27951 | 26377 | 7785 |
+| **Their answered attempt: typical; slowest 1%, ms** | 37.0; 347.5 | 67.4; 769.5 | 80.6; 4052.8 | 113.5; 5514.9 | 69.1; 5575.0 |
+| `commit` | 29.3; 24.8 | 44.0; 50.0 | 47.9; 265.3 | 54.6; 501.0 | 44.3; 204.8 |
+| `travel` | 6.9; 173.8 | 21.5; 469.6 | 29.0; 1101.3 | 37.1; 1404.7 | 22.9; 827.5 |
+| `unanswered try` | 0.0; 0.0 | 0.0; 65.8 | 0.0; 1310.2 | 0.0; 1696.5 | 0.0; 2296.4 |
+| `route` | 0.0; 0.0 | 0.0; 23.2 | 0.0; 85.7 | 0.1; 186.5 | 0.0; 1662.0 |
+| `wait for window` | 0.0; 13.1 | 0.1; 52.2 | 0.3; 55.6 | 16.5; 388.0 | 0.1; 99.0 |
+| `travel by courier` | 0.0; 112.8 | 0.1; 13.6 | 0.3; 36.2 | 0.2; 0.0 | 0.0; 0.0 |
+| `move out` | 0.0; 14.9 | 0.0; 28.8 | 0.3; 192.9 | 0.5; 794.1 | 0.1; 76.1 |
+| `wait in queue` | 0.0; 0.0 | 0.0; 0.9 | 0.0; 783.3 | 0.0; 230.0 | 0.0; 167.4 |
+| `run` | 0.1; 0.1 | 0.1; 1.5 | 0.1; 36.0 | 0.1; 68.6 | 0.1; 13.2 |
+| Where the slowest stayed longest, ms | melbourne-7, 7.0 | osaka-6, 22.2 | oregon-5, 954.6 | oregon-5, 850.0 | oregon-5, 456.8 |
+| **A proxy's regional p99: half; 90%; last, ms** | 84.7; 168.6; 755.5 | 183.4; 471.3; 1728.6 | 315.6; 768.6; 2293.7 | 439.4; 1154.1; 9701.2 | 799.1; 4921.5; 9793.5 |
+| Cores computing: the first 90%; the last 10%; the highest | 0.35; 0.31; 0.69 at jakarta-4 | 0.49; 0.43; 1.08 at osaka-6 | 0.60; 0.56; 1.52 at santiago-5 | 0.66; 0.66; 1.50 at buenos-aires-9 | 0.49; 0.54; 1.57 at santiago-4 |
+| Cores in the kernel, for sockets and files | 0.17; 0.17; 0.31 at melbourne-10 | 0.24; 0.24; 0.52 at osaka-4 | 0.27; 0.26; 0.51 at osaka-4 | 0.25; 0.25; 0.47 at tokyo-10 | 0.21; 0.23; 0.42 at tokyo-10 |
+| Threads that wait for a core | 0.23; 0.40; 1.42 at melbourne-8 | 0.71; 1.21; 2.69 at osaka-3 | 1.35; 1.68; 3.32 at santiago-6 | 1.44; 2.05; 3.93 at sydney-2 | 0.64; 0.81; 2.38 at singapore-9 |
+| The serial thread is busy | 0.22; 0.26; 0.37 at virginia-5 | 0.40; 0.41; 0.74 at osaka-6 | 0.45; 0.50; 0.77 at santiago-5 | 0.46; 0.52; 0.83 at santiago-4 | 0.36; 0.39; 0.70 at los-angeles-5 |
+| Rounds are put off | 0.00; 0.02; 0.14 at melbourne-7 | 0.03; 0.12; 0.39 at osaka-10 | 0.12; 0.15; 0.36 at santiago-1 | 0.16; 0.19; 0.47 at osaka-2 | 0.07; 0.09; 0.48 at osaka-2 |
+| A sync is under way | 0.38; 0.64; 0.81 at tel-aviv-8 | 0.64; 0.69; 0.82 at tel-aviv-6 | 0.55; 0.58; 0.86 at tel-aviv-6 | 0.52; 0.48; 0.78 at warsaw-9 | 0.55; 0.53; 0.75 at tel-aviv-6 |
+| Stolen by the host | 0.24; 0.58; 0.81 at tel-aviv-7 | 0.23; 0.51; 0.79 at tel-aviv-7 | 0.17; 0.36; 0.81 at tokyo-9 | 0.16; 0.22; 0.80 at tel-aviv-7 | 0.24; 0.20; 0.85 at singapore-10 |
+
+The limits are those of the first run. Before the sale a typical checkout takes 2.2 times its limit, as it did then, for 11% less processor time.
+
+**The failover moved the sale.** A neighbour led its shelf 0.2 s after the kill. A second later the event left for Oregon, which suits its buyers a little better, and which a new leader's first few samples made seem much better.
+Oregon's holder lost half of its time to its host, and the shelf was handed on four times in 36 s. Little of the sale was answered from then on. A sale now moves only for a gain that lasts, and not soon after a failover.
+
+**It was worse than 96c9bee0 before the kill too,** with a p99 of 1,181 ms against 487. The holder was not full, and sent 18 MB a second abroad. These hosts took more: 39 proxies lost over 55% of their time.
+They handed on their shelves and diverted their clients, and most refusals were theirs. But half of all resends came from the four regions of South America, where most proxies were healthy. We did not find the slow hop that they share.
