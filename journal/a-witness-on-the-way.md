@@ -43,7 +43,8 @@ Each entry costs one more packet, and no voter of its quorum can put off its syn
 [An ordinary day](an-ordinary-day.md) has real proxies. We did not measure the three parts apart.
 
 If the one voter in the nearest region is slow or dead, commits go to the next region until its neighbour has replaced it. Before, that neighbour voted already.
-The loss of the nearest region now leaves four voters, and that of the next three. It was the other way round. With one proxy in a region, a write still goes abroad twice.
+The loss of the nearest region now leaves four voters, and that of the next three. It was the other way round.
+On 8 simulated regions of 2, with one seed, checkouts' p99 went from 369 to 341 ms in `holder-loss`, and stayed at 340 in `region-loss` and at 1,046 in the worst phase of `sudden-tenth`. With one proxy in a region, a write still goes abroad twice.
 
 ## What we got wrong
 - The rule that keeps voters where they are favours the region with more of them. Two equally near regions would so have swapped for ever, and the layout has a rule against that.

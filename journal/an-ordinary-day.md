@@ -21,6 +21,13 @@ Three runs each, in turn, with `--seconds 0.2`. Six more proxies, in 3 regions o
 The machine was fuller than in the runs below, and its host took more: 28 to 72 s of the processors' time in each old run. The newer build has all the other work up to then, and the later heartbeat below.
 With less stolen, 1505b3b5b had medians of 23.9 to 33.9 ms and 815 to 929 µs, against 36.5 to 65.1 and 1,058 to 1,093. Runs this short include the first check of many shoppers' tokens.
 
+**The comparison on 40 regions was not run.** The simulator has a median of 26.8 ms, a p99 of 213 and a regional p99 of 50.3. The best PostgreSQL's real figures are 28.2, 243 and 50.8.
+On 4 real regions of 2 the regional PostgreSQL was still ahead at the median, by 27.2 against 28.1. That was one run on four cores of a busy machine. This is the command:
+
+```sh
+bin/fletch-lab compare workloads/peak.json --regions 40 --proxies 2 --scale 0.1 --seconds 0.15 --hold-for 2 --systems fletch,postgres,postgres-regional -- --tls
+```
+
 **Saturated cores were not measured well.** We ran three searches of `capacity` side by side, on three cores each, and in two rounds of three no step held, with up to 26% stolen.
 The other had 6,618 operations for each core-second against 86c36ac3's 6,215, at 17,920 a second against 15,053. The goal is twice. etcd held no step from 11,000 a second, so there is no ratio to it.
 
