@@ -54,3 +54,12 @@ No part is large, and 80% at 5 times needs 4.5 µs in all.
 
 An ordinary operation's client path was 32% of a proxy's time, by `perf` on three proxies that shared a core at 4,000 a second. The kernel's write and read had 8 points of that, new tokens 6, and TLS 2.
 The rest is spread over dozens of steps of under 2 points each. Nothing was found there that would repay a change.
+
+## What failed
+**Refusing the oldest first,** once they had been unread for 0.6 s, was to free connections before their clients gave them up. With three proxies on one busy core, at 3 times by HTTP/1.1, it served 30% of the capacity and 47% of the checkouts.
+The newest first served 56 and 98%. Both lost 20,000 connections. That is one run each.
+
+## Three bugs that stay
+- **1012's test** gives a round a fixed cost of 10 ms, and a refusal a tenth of an operation. For its 70% at 3 times, rounds may take 6% of the time, so a cycle must last 160 ms. A checkout needs up to twelve, and so could not end within a second.
+- **1301's** flood needs 1,000 places for the half second that an honest handshake takes, and has 512. Nothing tells the two apart.
+- **1302's** test would pass without the throttle in front of the listener. But that is what bounds a flood of empty connections, and a real crowd would stay unread all the same.
