@@ -8,7 +8,7 @@ On a rented fleet, four starved proxies refused half of their requests while the
 It now opens enough for five seconds of the surge. With nothing else changed, it sent 5.0 times the capacity, and waits were normal after 1 s.
 
 Connections of HTTP/1.1 cannot be had so. Eight seconds at 5 times leave over 200,000 requests unread at one core, and a process has 20,000 files. The rest waits in the generator, as it would in a balancer.
-One generator's core makes about 9,000 operations a second. So 32 cores can offer 5 times the capacity of three proxies with a core each. For 10 times, those must share one.
+One generator's core makes about 9,000 operations a second. So 32 cores can offer 200,000, which is 5 to 8 times the capacity of three proxies with a core each. For 10 times, those must share one.
 
 ## Where an admitted checkout waits
 Each proxy timed its checkouts in three parts, as median and p99 in ms. They had a core each, on a quiet machine, with TLS, JWTs and trunks. A row is two seconds of one proxy in one run, whose history was not checked.
@@ -55,7 +55,31 @@ No part is large, and 80% at 5 times needs 4.5 µs in all.
 An ordinary operation's client path was 32% of a proxy's time, by `perf` on three proxies that shared a core at 4,000 a second. The kernel's write and read had 8 points of that, new tokens 6, and TLS 2.
 The rest is spread over dozens of steps of under 2 points each. Nothing was found there that would repay a change.
 
+## The runs
+Three proxies met a surge of 8 s, with TLS, JWTs, and callers who send no copy while their proxy shows life. The machine had 32 cores and no other work, but its host was slow, and grew faster from run to run.
+**No search for a capacity held its first step, but that for baskets.** So the others were given, and were too high: by about a half on one core for all. The true multiples are larger, and the true shares served too.
+A cell has a figure for each run. The first three rows ran side by side. All these histories held.
+
+| | Capacity | Sent | Served, % | Checkouts, % | Admitted, p99, s | Normal after, s |
+|---|---|---|---|---|---|---|
+| 2 times, HTTP/1.1, a core each: 86c36ac3 | 18,000 | 1.0; 1.3; 1.5 | 51; 56; 84 | 84; 90; 128 | 3.2; 2.3; 1.5 | over 20, thrice |
+| the gate | 18,000 | 1.1; 1.4; 1.8 | 64; 78; 110 | 77; 95; 132 | 1.5; 1.0; 0.8 | over 20; over 20; 11 |
+| with 30% for chores | 18,000 | 1.2; 1.5; 1.9 | 53; 71; 98 | 84; 105; 154 | 1.1; 1.2; 0.8 | over 20; over 20; 18 |
+| 2 times, trunks, a core each | 24,000 | 2.0 | 116 | 184 | 0.7 | 1 |
+| 5 times, trunks, one core for all | 7,000 | 5.0 | 29 | 101 | 1.4 | 18 |
+| the same, a service token | 8,000 | 5.0 | 28 | 109 | 1.7 | 3 |
+| the same, one block | 5,000 | 5.0 | 43 | 64 | 1.5 | over 20 |
+| the same, baskets | 1,300 | 5.0 | 134 | 110 | 2.2 | 3 |
+| 2 times, trunks, one core for all, callers who ignore their turns | 7,000 | 2.0 | 30 | 97 | 1.1 | over 20 |
+
+Only the fourth row meets its goals, and it alone had an election, which is not traced. Two more runs, at 10 times and at 5 with callers who ignore their turns, were stopped after 100 s, while the lab still asked for unknown outcomes.
+By HTTP/1.1 the generator gave up 24,000 to 46,000 connections in each run, and had to dial as many. At 5 times, waits were normal after 3 s, and long again from 12 to 18 s. That is when the buyers return who found no turn.
+
+Three proxies of four cores served 70,100 a second with 2.8% of attempts refused, and 73,100 in another run, on a faster host. 86c36ac3 did not run beside them.
+
 ## What failed
+**30% for chores,** until some had been unread for 3 s, sold more and served fewer in all three runs above, and recovered no sooner.
+
 **Refusing the oldest first,** once they had been unread for 0.6 s, was to free connections before their clients gave them up. With three proxies on one busy core, at 3 times by HTTP/1.1, it served 30% of the capacity and 47% of the checkouts.
 The newest first served 56 and 98%. Both lost 20,000 connections. That is one run each.
 

@@ -5,7 +5,7 @@ State: open
 Found by: a review of the design, with a surge on one machine
 
 **Now.** [The gate](../the-gate.md) has replaced the door, whose story is below. A surge no longer stops the work. But a refusal costs a sixth of an operation, so a large crowd is not refused in time, and waits outlast it.
-`TestInASurgeAGateWorksAndRefusesTheRestQuickly` keeps the old test's costs and limits, and is expected to fail.
+`TestInASurgeAGateWorksAndRefusesTheRestQuickly` keeps the old test's costs and limits, and is expected to fail. [The latest runs](../surges.md) say what stands in the way.
 
 **How it showed.** Six proxies on two cores serve about 5,500 operations a second, most of them with a JWT that is new to its proxy. They were offered 2,600, then 13,000 for 10 s, and then 2,600 again.
 They answered 654 a second in the surge, and under 400 for the 24 s after it.
