@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestAWaitingRequestKeepsNoIndexOfItsNames(t *testing.T) {
@@ -15,7 +16,8 @@ func TestAWaitingRequestKeepsNoIndexOfItsNames(t *testing.T) {
 		fmt.Fprintf(&names, `"%x":0,`, i)
 	}
 	body := "{" + names.String() + `"":0}`
-	h := start(t, Config{})
+	h := start(t, Config{Limits: Limits{Read: time.Hour}})
+	h.server.gate.Close() // so that no slow machine has one refused
 	var waiting atomic.Int32
 	proceed := make(chan struct{})
 	defer close(proceed)
@@ -26,7 +28,7 @@ func TestAWaitingRequestKeepsNoIndexOfItsNames(t *testing.T) {
 
 	before := liveHeap()
 	for range requests {
-		h.dial(t).say(head("PUT /v1/objects/a", fmt.Sprint("Content-Length: ", len(body))) + body)
+		h.dial(t).say(head("PUT /v1/objects/a", "Fletch-Timeout: 60s", fmt.Sprint("Content-Length: ", len(body))) + body)
 	}
 	eventually(t, "all requests waited for the core", func() bool { return waiting.Load() == requests })
 	// A request needs its body and one copy of its value.
