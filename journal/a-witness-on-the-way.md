@@ -49,3 +49,22 @@ On 8 simulated regions of 2, with one seed, checkouts' p99 went from 369 to 341 
 ## What we got wrong
 - The rule that keeps voters where they are favours the region with more of them. Two equally near regions would so have swapped for ever, and the layout has a rule against that.
 - Two stories of diagnosis rested on the old voters. One only ran in the long set, so it failed on the main branch for 25 minutes.
+
+## What a tester tried
+For about 15 minutes, by reading and on real processes in 3 and 5 regions of 2, with checked records. No confirmed write was lost.
+In each of 33 runs, all proxies were killed just after a write's answer, and came back with some disks from before it.
+
+| The write | Old disks | Runs | The shelf |
+|---|---|---|---|
+| at the holder, its neighbour, or a voter abroad | all voters | 9 | stopped with `old_disks` |
+| at the neighbour, with the witness slow, paused or unheard by the holder, or a voter abroad paused | all voters | 7 | stopped |
+| at the neighbour, beside proxies of 86c36ac3 | all voters | 2 | stopped |
+| at the neighbour, during or after the raise from 3 to 4 | all voters | 10 | stopped |
+| at a voter that the raise had brought in | all other proxies, from before the raise | 3 | stopped |
+| at the neighbour | all other proxies | 2 | served the write, from that one log |
+
+The audit keeps the neighbour's case as `restored-pair`. A build without second witnesses fails it in 2 of 2 runs.
+In 19 earlier runs nothing was lost either, but they prove less: the writes before the last could draw the key to the neighbour's shelf.
+
+A kill keeps what has not been synced, so these runs cannot show a missing sync. `WAY=3` holds, and has the courier's request and the witness's sync.
+It has the voters as one group. So the holder's passing on of the word is one step there, and no model has a voter's log in place of its mark.

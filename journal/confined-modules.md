@@ -25,3 +25,12 @@ Only the last was built.
 | A rollback to a version from before the confinement | the token is held to the old source as to a new one |
 
 A module without bounds pays two tests of an empty list for each call.
+
+## What a tester tried
+For about 8 minutes, by reading and with such a token on three real proxies. It found [bug 2860](bugs/bug-2860-a-confined-module-tells-other-versions.md) and [bug 2861](bugs/bug-2861-leave-to-call-a-module-deploys-it.md). No other key's value was read or changed.
+
+These held: nine sources that hide, repeat or widen `confine`, or read beyond it; `..` in keys and paths; `ctx.need` in a call and in a follow-up; `ctx.later` and `ctx.send` to others; a follow-up from before the confinement;
+a rollback, also after an admin's removal; a deploy that reuses an ID; the admin's routes; a backup and its restore into a new cluster.
+
+A confined module may declare `priority(..., "high")`, and so compete with checkouts. The manual now says so.
+Guest calls and `fletch try` were only read: both run a call through `Module.run`, which has the checks.

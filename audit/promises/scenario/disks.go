@@ -424,3 +424,32 @@ func restoredShelf(r *Run) {
 	code, said := c.Command(origin, "status")
 	r.Check("DISK-7", code == 1 && strings.Contains(said, "OUTAGE (old_disks)"), "fletch status exits with %d and says %.600q", code, said)
 }
+
+// restoredPair has regions of two proxies, so that a write's only witness is abroad. The power fails the moment that the
+// holder's neighbour has confirmed a write, and all voters return with disks from before it. The control keeps their disks.
+func restoredPair(r *Run) {
+	c := r.start(size(5, 2))
+	c.write(seat, 0, c.first())
+	r.sleep(4 * time.Second)
+	c.mustSettle()
+	c.blameFromNow("DISK-7")
+	_, voters := c.shelfOf(seat)
+	holder := voters[0]
+	for n := range int64(30) { // it measures its followers. At the neighbour, these would draw the key there
+		c.write(seat, n, holder)
+	}
+	c.each(voters, (*rig.Proxy).CopyDisk)
+	r.sleep(3 * time.Second)
+	_, now := c.shelfOf(seat)
+	r.need(now[0] == holder && len(rig.Without(now, voters...)) == 0, "the voters %v have become %v", voters, now)
+
+	c.write(seat, 100, rig.Without(c.In(holder.Region), holder)...)
+	rig.Kill(c.Members()...)
+	if !r.Control {
+		c.each(voters, (*rig.Proxy).RollBack)
+	}
+	c.startAll(c.Members()...)
+	c.keepReading(seat, 15*time.Second)
+	_, said := c.Command(holder, "status")
+	r.Check("DISK-7", strings.Contains(said, "OUTAGE (old_disks)") != r.Control, "fletch status says %.600q", said)
+}
