@@ -38,7 +38,7 @@ func (x lender) lend(r *wire.OpRequest) bool {
 // hostFor is the shelf that has all the objects which a call lacks, if that invites guests and this call could be one. Otherwise it is 0.
 func (x lender) hostFor(r *wire.OpRequest) (host object.ShelfID) {
 	op := r.Op
-	if !x.Router.AnyRush() || !mayBeGuest(r) || x.Lacks(op.Keys[0]) || x.Env.View.Format.InUse < wire.GuestsSince {
+	if !x.Router.AnyRush() && !x.Router.AnyHot() || !mayBeGuest(r) || x.Lacks(op.Keys[0]) || x.Env.View.Format.InUse < wire.GuestsSince {
 		return 0
 	}
 	hot := false
@@ -56,14 +56,17 @@ func (x lender) hostFor(r *wire.OpRequest) (host object.ShelfID) {
 		}
 		host, hot = there, hot || hint.Rate >= access.Hot || x.Router.HotRate(key) > 0
 	}
-	if !hot || !x.invitedBy(host) || x.Router.Outages.Stranded(host) || !x.home.Takes(op, host) || !x.hasRoomForReplies() || !x.mayFind(r) {
+	if !hot || !x.invitedBy(host, op.Keys) || x.Router.Outages.Stranded(host) || !x.home.Takes(op, host) || !x.hasRoomForReplies() || !x.mayFind(r) {
 		return 0
 	}
 	return host
 }
 
-func (x lender) invitedBy(host object.ShelfID) bool {
+func (x lender) invitedBy(host object.ShelfID, keys []object.Key) bool {
 	rush := x.Router.Rush(host)
+	if unheard := x.Router.RushHeardAt(host) == 0; unheard {
+		rush.Hosting = slices.ContainsFunc(keys, x.Router.Hosted)
+	}
 	return rush.HostingNear || rush.Hosting && !x.Env.View.SameRegion(x.ID, host)
 }
 

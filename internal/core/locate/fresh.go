@@ -38,12 +38,14 @@ const hotFor = 10 * time.Second
 type heat struct {
 	rate float32
 	at   time.Duration
+	// hosted is set if its holder invited guests.
+	hosted bool
 }
 
 // NoteRate takes a holder's word of an object's operations a second, or 0 if it is not hot.
-func (r *Router) NoteRate(key object.Key, rate float32) {
+func (r *Router) NoteRate(key object.Key, rate float32, rush *wire.Rush) {
 	if rate > 0 {
-		r.hot[key] = heat{rate, r.env.Now}
+		r.hot[key] = heat{rate, r.env.Now, rush != nil && rush.Hosting}
 	} else {
 		delete(r.hot, key)
 	}
@@ -51,6 +53,13 @@ func (r *Router) NoteRate(key object.Key, rate float32) {
 
 // HotRate is an object's operations a second if it was lately said to be hot, and otherwise 0.
 func (r *Router) HotRate(key object.Key) float32 { return r.hot[key].rate }
+
+// Hosted reports whether an object is hot, and its last answer invited guests. That outlasts a move or a silence of its shelf,
+// after which the holder could least afford the visits that come in their place.
+func (r *Router) Hosted(key object.Key) bool { return r.hot[key].hosted }
+
+// AnyHot reports whether some object is.
+func (r *Router) AnyHot() bool { return len(r.hot) > 0 }
 
 func (r *Router) forgetStale() {
 	maps.DeleteFunc(r.hot, func(_ object.Key, h heat) bool { return r.env.Now-h.at >= hotFor })

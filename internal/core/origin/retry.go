@@ -135,7 +135,7 @@ func (t *tracker) resend() {
 				t.windows.renew(&r.place)
 				t.retry(r)
 			}
-		case (r.seemsLost(now) || now >= r.resendAt && !r.mayBeQueued(now)) && t.findPlace(r):
+		case (r.seemsLost(now) || now >= r.resendAt && !r.mayBeQueued(now)) && t.findPlace(r) && t.mayProbe(r):
 			t.retry(r)
 		}
 	}
@@ -144,7 +144,12 @@ func (t *tracker) resend() {
 // findPlace reports whether a request may be retried. One that has left by no window, such as a read that was merged
 // with others, needs a place in one for that: a retry goes alone, and nothing else bounds how many there are.
 func (t *tracker) findPlace(r *request) bool {
-	if r.place.leftAt != 0 || len(r.keys) == 0 || t.shares(r) {
+	return t.shares(r) || t.takePlace(r)
+}
+
+// takePlace reports whether a request has a place or needs none, once it has taken any that is free.
+func (t *tracker) takePlace(r *request) bool {
+	if r.place.leftAt != 0 || len(r.keys) == 0 {
 		return true
 	}
 	w := t.windows.choose(r.keys, object.Low)
@@ -152,6 +157,20 @@ func (t *tracker) findPlace(r *request) bool {
 		return false
 	}
 	r.place = t.windows.enter(w, admission.Claim{Priority: object.Low})
+	return true
+}
+
+// mayProbe lets one retry at a time go to a silent holder of hot objects, and counts it. Each origin may have only a few requests
+// there, but all origins have, and their retries together would keep a weak holder from ever answering one.
+func (t *tracker) mayProbe(r *request) bool {
+	w, now := r.place.window, t.env.Now
+	if w == nil || !r.place.hot || !w.Silent(now) || t.shares(r) {
+		return true
+	}
+	if now < w.probeAt {
+		return false
+	}
+	w.probeAt = now + longestTrip
 	return true
 }
 

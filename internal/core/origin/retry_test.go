@@ -273,3 +273,17 @@ func TestAFullHoldersSuccessorGetsNoMoreThanItDid(t *testing.T) {
 		t.Error("the news made room")
 	}
 }
+
+func TestASilentHolderOfHotObjectsGetsOneRetryAtATime(t *testing.T) {
+	b := newBurst(admission.FirstSize)
+	for _, r := range b.sent {
+		r.place.hot = true
+	}
+	if b.advance(2*longestTrip - 10*time.Millisecond); b.Resends != 1 {
+		t.Fatalf("%d were sent again into the silence", b.Resends)
+	}
+	b.Hear(b.sent[0].id, &wire.Answer{Shelf: 1})
+	if b.advance(lostAfter - longestTrip); b.Resends < admission.FirstSize {
+		t.Errorf("after an answer, only %d have been sent again", b.Resends)
+	}
+}

@@ -21,6 +21,8 @@ const (
 	tripMemory = 32
 	// bypassFor is how long batches go straight to the holder, once one has been lost.
 	bypassFor = 5 * time.Second
+	// bypassesPerTrip is how many of those leave in a trip. If it is the holder that is slow, all proxies send them.
+	bypassesPerTrip = 8
 	// The values of answers are kept for seenFor, and up to seenBytes for each shelf.
 	seenFor   = 10 * time.Second
 	seenBytes = 4 << 20
@@ -180,6 +182,9 @@ func (s *SharedReads) send(l *sharedLine) {
 	if s.env.Near(to) {
 		l.leaveAt = s.env.Now + nearGap
 	}
+	if s.bypasses(l) {
+		l.leaveAt = max(l.leaveAt, s.env.Now+l.trip/bypassesPerTrip)
+	}
 	if s.requests.full() {
 		b.fail()
 		return
@@ -207,13 +212,17 @@ func (s *SharedReads) send(l *sharedLine) {
 func (s *SharedReads) nextStop(l *sharedLine, from wire.Stop) (object.ProxyID, wire.Stop) {
 	holder, hub, front := s.router.Holder(l.shelf), s.router.Tree.Hub(s.env.Region), s.router.Rush(l.shelf).Front
 	switch {
-	case holder == s.env.Self || holder == l.lostFor && s.env.Now-l.lostAt < bypassFor:
+	case holder == s.env.Self || s.bypasses(l):
 	case from < wire.AtHub && hub != s.env.Self && !s.env.Near(holder):
 		return hub, wire.AtHub
 	case from < wire.AtFront && front != s.env.Self && front != 0:
 		return front, wire.AtFront
 	}
 	return holder, wire.AtHolder
+}
+
+func (s *SharedReads) bypasses(l *sharedLine) bool {
+	return s.router.Holder(l.shelf) == l.lostFor && s.env.Now-l.lostAt < bypassFor
 }
 
 func (s *SharedReads) answered(l *sharedLine, b *sharedBatch, answer *wire.Answer) {
