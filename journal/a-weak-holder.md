@@ -59,6 +59,25 @@ On a quiet machine of 32 cores, 40 proxies in 20 regions sent 10,000 writes a se
 The cluster was calm afterwards, but the holder had still changed three or four times. Twelve proxies on five cores showed why. Their holder got an eighth of a core, so a round of 130 ms took a second, and an election followed about every 3 s.
 With the last group and guests, the two runs on that bed had no election but for the kill. In the second, the successor served 2,000 to 2,400 of 3,000 writes a second, and the backlog was gone 11 s after the load. Their histories were not checked either.
 
+## The third collapse: a sale that moved
+With all of that, [400 real proxies](runs/where-the-time-goes.md) carried the record sale at f9a68f215 until the kill. A second after its new leader had begun, the whole event migrated to Oregon, onto a host that took 42% of its time. Nearly nothing of it was answered afterwards.
+
+**Why it moved.** Oregon is a fifth better than Osaka for these buyers, and a swamped shelf needs three tenths. But demand is remembered for a second, and that second was the failover's backlog. We infer this from the times in the logs, which do not have the demand.
+Objects that a leader inherits had no time of arrival, so they did not even stay for the usual 1.5 s. Now a sale moves only if its leader has led for 10 s, and every review for 2 s has found the gain. `record-block` so moves 2 s later than it did.
+
+**Why it stayed down.** We forced that move on 240 simulated proxies, with 50,000 operations a second, 8,000 watchers, and a taker that was six times slower. With a healthy taker, on 120, the backlog was gone in four seconds. One seed each:
+
+| | Answers a second, 8 s after the move | Elections since |
+|---|---|---|
+| d9718a4d9 | 364 | three |
+| An object's invitation of guests outlasts a move or a silence; a silent holder of hot objects gets one retry at a time; a read that a shared one has missed needs a place | 466, and the backlog began to go a second later | one |
+| And shared reads that bypass the hubs leave eight to a trip, and not every 10 ms | 41,876 | none |
+
+Each of those was work that the holder's slowness caused. Each origin had only a few requests, and so sent them again after 0.8 s, but the holder got 24,000 a second. After one late batch, shared reads rose to 26,000 a second.
+In the last row the holder made 5,400 writes a second after eleven seconds.
+
+For five of those seconds it also got 16,000 to 20,000 lone reads a second. We took them for watchers' own, and let those go only after a prompt answer. That changed nothing, and kept a key stale on a narrow link, so it was dropped. **Their source is not traced.**
+
 ## The doubtful loops, each turned off alone
 Simulated, with guests, on ten regions. A cell has the two seeds. The first four beds have a weak holder, with about twice its capacity asked of it.
 
@@ -78,6 +97,8 @@ Lending a neighbour's cart to a swamped shelf changed no figure, since such cart
 Late loans and a centre that says that it is full were not tried again: [going-home](going-home.md) and [the-centre](the-centre.md#when-the-centre-is-full) have collapses without them.
 
 ## What is left
+- **Faults at 90% of the capacity still outlast their cause on shared cores.** `fletch-lab overload` ran once, with six proxies on two cores of a busy machine. After a kill all was answered, and admitted checkouts had a p99 of 849 ms, but waits took 16 s to be normal.
+  After a cut of 5 s, 60,000 operations were open 20 s later. We stopped that run unchecked, and did not trace it.
 - **A link that the sale fills still makes its proxy unfit.** With 10 MB a second, the shelf went to Seoul after 6 s, where it was served, and came back after the probation. From inside, a full link looks like a slow one. Only the windows could tell, by emptying it for a moment.
 - **A region that is twenty times slower** has no time even for its fixed costs. It collapses as before, until the shelf has left it.
 - **Windows begin too wide for a weak holder.** 120 origins have 5,760 places, which were 5 s of its work. They close only as those are answered.

@@ -286,3 +286,14 @@ func TestASaleMovesOnlyOnDemandThatOutlastsAFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsStillComeAsGuestsAfterAHoldersSilence(t *testing.T) {
+	runSwampedAt(t, format.Newest, func(s *swamped) {
+		s.Advance(5 * time.Second) // the shopper's proxy hears nothing of the rush for longer than it believes in one
+		moved := story.Watch(s.Stage, story.Carries(s.cart))
+		s.Succeeded(s.Do(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil)))
+		if moved.Any() {
+			t.Error("the cart has visited")
+		}
+	})
+}

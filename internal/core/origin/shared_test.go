@@ -26,3 +26,17 @@ func TestSlowBatchesOfReadsAreNotAllTakenForLost(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchesThatGoStraightToASlowHolderAreFew(t *testing.T) {
+	b := newBurst(0)
+	s := &SharedReads{env: b.env, router: b.router, requests: b.tracker}
+	patienceOfNext(b, s)
+	before := b.LastRequestID()
+	for end := b.env.Now + longestTrip; b.env.Now < end; b.advance(farGap) {
+		s.Ask(&wire.SharedRead{Shelf: 1, Keys: anyKey, Uses: []uint32{1}}, func(*wire.Answer) {})
+		s.Flush()
+	}
+	if sent := b.LastRequestID() - before; sent == 0 || sent > bypassesPerTrip {
+		t.Errorf("%d have left", sent)
+	}
+}
