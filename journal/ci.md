@@ -87,6 +87,7 @@ Of 1,506 simulated tests, the 1,112 that take under half a second cost 139 s tog
 We did not mark each with `testing.Short`, since that is 388 edits, and nobody would keep them true. Leaving out whole packages would have left no story at all. A budget of simulated events would be spent on each long story before it was skipped.
 
 The tests that wait now run beside those that compute, which yield to them under `nice`. From a fresh clone with an empty cache, on two cores of a busy machine, it then took 8 min 50 s, and 844 s of processor time. With later tests it took 9 min 11 s, so little slack is left.
+At 6b38aefa it used 907 s of processor time, or 7.6 minutes of two cores. On the clock it took 12.5, since other work shared them.
 
 **Cost.** `make test` has its own compiled packages, so a plain `go test` after it compiles again. And it leaves out a quarter of the simulated tests.
 Over 100 s of compiling remain for a reason that we did not touch: where a core package has tests both inside and outside it, Go compiles the node and the simulator again for that package, some ten times in all.

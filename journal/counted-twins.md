@@ -110,3 +110,16 @@ Two jobs then ran at c95b33be, side by side on 16 cores each, and both failed. [
 The survivor was "a revocation does not outwait the lease of a silent proxy". The wait for the island's shelves to fail over, 1.7 s, hid it. Its story now has a case in which they have failed over already.
 
 The two twins of the floods passed six times of six beside four to twelve busy loops and other tests. A breakage of a share of the cores is caught only if the victim can get more than that share, so it can survive on a full machine.
+
+### A third try
+These parts ran on a busy machine, at several commits. No job ran whole, so **we still do not know that each ends within 30 minutes.**
+
+| Part | Result |
+|---|---|
+| `quiet-e2e`, `quiet-rest` | passed |
+| `stress`, on four shared cores | 10 of 15 long cases passed. Three failed during a stall of the machine's disk. Two had a read of 2.3 and 2.5 s on a full link of 20 Mbit/s. Five repeats of those two stayed near 1 s, and we did not trace them |
+| the race detector | no race in the core's packages up to `procedure`. The simulator's tests did not compile with it, which is mended. The rest did not run |
+| `fuzz` | 6 of 13 targets ran, and passed |
+| `next-slips`, `next-upgrade` | passed, once the golden logs had guests. Before that, version 4 could not have been frozen |
+| the audit | only its four scenarios of feeds ran, and broke no promise |
+| mutations | about 970 of 1,348 were tried, and ten survived. Nine are now caught. "A flood's hellos pay only an estimate" needs a machine that is not full, and was not tried again |

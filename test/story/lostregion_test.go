@@ -46,7 +46,7 @@ func TestARollingRestartLongAfterARegionWasLostNeedsNoOperator(t *testing.T) {
 			}
 			for _, shelf := range s.Atlas().Shelves {
 				if alive := slices.DeleteFunc(votersOf(s, shelf.ID), func(m *sim.Machine) bool { return m.Region == lost }); !shelf.Ended() && len(alive) < 4 {
-					t.Logf("shelf %d is left with %v", shelf.ID, alive)
+					t.Errorf("shelf %d is left with %v", shelf.ID, alive)
 				}
 			}
 			for _, m := range survivors {
