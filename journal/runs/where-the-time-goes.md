@@ -183,3 +183,6 @@ Oregon's holder lost half of its time to its host, and the shelf was handed on f
 
 **It was worse than 96c9bee0 before the kill too,** with a p99 of 1,181 ms against 487. The holder was not full, and sent 18 MB a second abroad. These hosts took more: 39 proxies lost over 55% of their time.
 They handed on their shelves and diverted their clients, and most refusals were theirs. But half of all resends came from the four regions of South America, where most proxies were healthy. We did not find the slow hop that they share.
+
+## Does the sale now stay where it is?
+Both mends were shown only in the simulator, with one seed each. **On 400 real proxies, is the record sale now carried through the kill?** Half of the same machines then play `flapping-region`.
