@@ -873,3 +873,37 @@ These went with [speculation and the queues of visits](guests-by-default.md), or
 | `TestCallsVisitAShelfThatInvitesNoGuests` | A cluster of version 3 takes the place of the switch |
 | `TestAHomeWithoutRoomForAReplySendsNoGuest` | Its home is just short of 85%, and not of 70%, since a reply now adds 4 KiB at most. A new test demands that a larger call is refused between those |
 | The seeds' sale of guests | In a plan with `ctx.need`, 15% of its requests find their stock so |
+
+## A check from cc0da9d5 to 4402b22a
+By a second reader, who wrote none of these changes. The diffs of the tests, the audit and `lab/timed` were read. Breakages were compared by their names.
+
+### Eased, and mended
+| Test | Verdict |
+|---|---|
+| The audit's three kills in a rush, in `load-fleet` | **Easier,** though unchanged. They used the call that no longer overloads a holder. They now use that of the other rushes |
+| The audit's wait for `/readyz` | **Easier.** In the scenarios of guests it accepted any "use another", which a proxy that stops says too. It now accepts only the words of one that diverts. The other scenarios still need 200 |
+| `TestAShelfOfAFullClusterAsksForRoomAndTakesNoOthersVoter` | **Easier.** It lost its demand that no proxy reaches its share, and had no bound in its place. Three proxies reach 107 to 112%. It now allows one replica beyond the share, as the manual does, which is **still easier** than its first form. The test of bug 1710 that it had replaced is back unchanged |
+| `TestAnAnswerOfAShelfThatTheAtlasLacksWaitsUntilItCanBeMarked` | **Easier.** Since its move it delivers the answer again by itself. The node's and the witness's tests passed with a node that never did so. `TestAnAnswerThatTheWitnessHoldsIsTakenOnceTheAtlasHasItsShelf` now fails then |
+
+### Easier, and left so
+| Test | How |
+|---|---|
+| `TestARestartAfterARegionIsLostIsForetoldNamedAndCured` | It picks a shelf that has two voters in the lost region. Its demands are the same, but they are no longer made of osaka-1's own shelf, which now goes on serving |
+| `TestACopyOfACallThatVisitsASaleGetsItsOutcome`, `TestAVisitorsLateExpiryRunsOnce`, `TestACallWhoseCartCameLateSharesARoundWithANewOne`, `TestASwampedHolderRunsAnExpiry` | They demand answers and values as before. The first two no longer bound the work that a copy or a late expiry gives a sale, and their rules are gone. Transactions still visit, so that cost is real and has no test. The others no longer count a helper's calls |
+| The six stories of visitors in `swamped_test.go` | They run only at cluster version 3. One has a twin for guests. At version 4 none has a transaction or a declined call visit in their place |
+| `TestACostlyCallThatIsStoppedInABacklogStillRuns`, `TestFloodsOfCallsCostOnlyTime`, `TestCheckoutsInClumpsSurviveFaults` | The loads, the faults and the checks of outcomes are the same, but the first always stops after ten bursts. None shows any more that it has reached its situation |
+| `TestAHomeWithoutRoomForAReplySendsNoGuest` | The home is at 84% for 70%, since the rule has moved. A new test covers what lies between |
+| The simulator's check of full memory, for [bug 2801](bugs/bug-2801-a-job-that-shrinks-a-value.md) | It excuses one more kind of write, and rightly: a job's, after a value that is known to be larger than any number |
+| Two tests of shared parcels, seven of speculation, two of the helper, two of the hash table, `TestReadsShareTheEchoesOfANearVoterAndWaitNoLonger`, and 14 breakages | Deleted with their mechanisms. Nothing now bounds the parcels of a region's visits |
+
+### As strict
+| Test | Why |
+|---|---|
+| `TestAtAFullHolderBuyersAreWellAheadOfOthers` | A holder of half the speed is harder on the same limits, and the test fails unless some get 429 |
+| The audit's `rush-*` | The checks are the same. Those of priorities give no verdict unless somebody has waited |
+| `three-deaths` | The same demand. It gives no verdict if the voters change, so it no longer tries deaths while a young cluster moves them, which it did only by chance |
+| `TestAPermitThatDoesNotArriveIsNamed` | The same fault and cause, at three times for one. It has nine proxies for six, where the fault no longer lasts |
+| `TestASharedReadFollowsAnObjectThatHasLeft`, `TestAWaitingRequestKeepsNoIndexOfItsNames` | Only their set-up has changed |
+| `TestAnArchiveLosesNothingWhenItsSynchronousStandbyTakesOver` | It has 20 orders and one row under way, for 100 in parallel. That aims at its rule, which a waiting commit had hidden |
+| `TestGoingStraightToHoldersSavesWorkUnlessTheyAreBusy`, `TestTheShortcutAgreesWithTheInterpreter`, `TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare`, `TestARollingRestartLongAfterARegionWasLostNeedsNoOperator`, the audit's consumers | Stricter |
+| Other changed tests | They add cases, or follow a package or a signature |

@@ -84,7 +84,9 @@ func TestAShelfOfAFullClusterAsksForRoomAndTakesNoOthersVoter(t *testing.T) {
 				}
 			}
 		}
-		if !waitsForRoom(s) {
+		const replica = 2 * object.MaxValueBytes // the most by which a last resort passes a share
+		overfull := func(m *sim.Machine) bool { return m.Core().Stats().Memory >= m.Core().Stats().MemoryLimit+replica }
+		if !waitsForRoom(s) || slices.ContainsFunc(running(s), overfull) {
 			t.Errorf("the status says that room is lacking: %t. The proxies are so many percent full: %v", waitsForRoom(s), percents(s))
 		}
 		s.Add("frankfurt").SetMemory(1 << 30)

@@ -109,7 +109,7 @@ func rushAnd(victims func(c *cluster, holder *rig.Proxy) []*rig.Proxy) func(*clu
 			rig.Kill(doomed...)
 		})
 		c.crowd(500, 6*time.Second, func(client int) {
-			if !c.Try(load.Call("buy", 3000, []string{key}), proxies[client%len(proxies)], load.Timeout).Final() {
+			if !c.Try(load.Call("buy_slowly", slowTurns, []string{key}), proxies[client%len(proxies)], load.Timeout).Final() {
 				time.Sleep(100 * time.Millisecond)
 			}
 		})

@@ -3,6 +3,12 @@ package node
 import (
 	"testing"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/atlas"
+	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/replica"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 func TestParkingAgainDoesNotExtendTheDeadline(t *testing.T) {
@@ -68,5 +74,25 @@ func TestTicksRetryManyParkedMessagesLessOften(t *testing.T) {
 		if retries != want {
 			t.Errorf("%d messages were retried at %d ticks of 8, not %d", parkedCount, retries, want)
 		}
+	}
+}
+
+func TestAnAnswerThatTheWitnessHoldsIsTakenOnceTheAtlasHasItsShelf(t *testing.T) {
+	a := newFixture().Env.View.Atlas
+	a.Format = format.At(format.Newest)
+	n, err := New(Config{Self: 1, Atlas: a}, Clock{Mono: uptime})
+	if err != nil {
+		t.Fatal(err)
+	}
+	mark := object.Mark{Shelf: object.ShelfID(len(a.Shelves) + 1), Term: 2, Index: 3}
+	if n.Receive(2, &wire.Answer{Shelf: mark.Shelf, Mark: mark}); n.unmarked.len() != 1 {
+		t.Fatal("it has passed without a witness")
+	}
+	next := a.Edit()
+	next.Version++
+	next.Shelves = append(next.Shelves, atlas.Shelf{ID: mark.Shelf})
+	n.adopt(next, 2)
+	if n.step(); n.unmarked.len() != 0 || n.witness.Mark(replica.GroupID(mark.Shelf)) != mark {
+		t.Errorf("%d messages wait, and the mark is %v", n.unmarked.len(), n.witness.Mark(replica.GroupID(mark.Shelf)))
 	}
 }
