@@ -186,3 +186,58 @@ They handed on their shelves and diverted their clients, and most refusals were 
 
 ## Does the sale now stay where it is?
 Both mends were shown only in the simulator, with one seed each. **On 400 real proxies, is the record sale now carried through the kill?** Half of the same machines then play `flapping-region`.
+
+### At 4402b22a: the sale stays, and the tail is the sick machines'
+The same shape, with seed 9804, and no generator left out. The two runs cost 221 core-hours. All 44.3 million operations passed their check, and **41,877 were never answered.** [The report](reports/time/record-sale-400-4402b22a.json.gz) gives this table.
+
+| Phase | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Offered; answered, a second | 239981; 238101 | 500271; 493442 | 499697; 499140 | 500237; 499081 | 219996; 229314 |
+| Never answered | 12 | 9254 | 23057 | 9554 | 0 |
+| Shoppers' checkouts: median; p99, ms | 53.5; 1047.3 | 106.1; 5886.1 | 102.4; 8832.0 | 91.8; 11190.7 | 54.7; 6476.3 |
+| The generator's lateness: median; p99, ms | 0.2; 269.5 | 0.5; 3328.0 | 0.3; 7517.1 | 0.3; 10600.9 | 0.1; 5536.5 |
+| Processor time for an operation, µs | 845 | 618 | 627 | 612 | 986 |
+| Traced checkouts | 9538 | 30878 | 30911 | 30432 | 6829 |
+| **Their answered attempt: typical; slowest 1%, ms** | 43.8; 362.8 | 81.0; 1436.9 | 84.4; 2248.9 | 78.6; 806.8 | 48.8; 583.4 |
+| `commit` | 33.2; 46.5 | 48.1; 113.3 | 50.9; 124.8 | 48.2; 88.4 | 35.8; 64.3 |
+| `travel` | 9.7; 148.2 | 26.4; 412.4 | 30.4; 554.1 | 27.5; 378.1 | 12.2; 261.1 |
+| `unanswered try` | 0.0; 3.9 | 0.0; 63.3 | 0.0; 848.3 | 0.0; 16.6 | 0.0; 0.0 |
+| `travel by courier` | 0.0; 123.4 | 0.2; 12.3 | 0.2; 3.3 | 0.2; 19.1 | 0.0; 40.5 |
+| `wait for window` | 0.0; 10.4 | 3.8; 330.7 | 0.2; 100.8 | 0.2; 28.6 | 0.1; 16.3 |
+| `move out` | 0.0; 19.4 | 0.1; 78.5 | 0.2; 69.9 | 0.2; 60.5 | 0.0; 31.8 |
+| `wait for holder` | 0.0; 4.2 | 0.0; 78.3 | 0.0; 229.1 | 0.0; 26.6 | 0.0; 0.0 |
+| `wait in queue` | 0.0; 0.0 | 0.0; 157.7 | 0.0; 67.5 | 0.0; 6.8 | 0.0; 1.2 |
+| `run` | 0.1; 0.1 | 0.1; 8.2 | 0.1; 3.2 | 0.1; 3.2 | 0.1; 0.2 |
+| Where the slowest stayed longest, ms | seoul-5, 10.5 | johannesburg-9, 190.2 | nairobi-6, 91.7 | melbourne-7, 84.5 | sao-paulo-3, 33.6 |
+| **A proxy's regional p99: half; 90%; last, ms** | 111.6; 235.8; 541.7 | 223.8; 927.7; 2179.7 | 337.8; 1056.8; 5661.5 | 291.6; 573.9; 2710.2 | 125.1; 368.4; 2908.8 |
+| Cores computing: the first 90%; the last 10%; the highest | 0.34; 0.34; 0.53 at milan-3 | 0.51; 0.58; 1.24 at osaka-3 | 0.53; 0.54; 1.12 at osaka-8 | 0.52; 0.49; 1.13 at osaka-8 | 0.38; 0.39; 0.67 at santiago-10 |
+| Cores in the kernel, for sockets and files | 0.16; 0.17; 0.26 at sydney-5 | 0.24; 0.27; 0.48 at osaka-3 | 0.26; 0.25; 0.47 at mumbai-4 | 0.24; 0.26; 0.45 at tokyo-5 | 0.18; 0.18; 0.28 at frankfurt-4 |
+| Threads that wait for a core | 0.16; 0.37; 0.99 at melbourne-6 | 0.82; 1.61; 3.14 at johannesburg-6 | 0.86; 1.17; 2.42 at sao-paulo-3 | 0.73; 1.46; 2.29 at sao-paulo-2 | 0.27; 0.41; 0.82 at sao-paulo-2 |
+| The serial thread is busy | 0.21; 0.28; 0.54 at johannesburg-6 | 0.41; 0.50; 0.97 at johannesburg-6 | 0.46; 0.46; 0.80 at melbourne-6 | 0.46; 0.51; 0.90 at melbourne-7 | 0.33; 0.35; 0.58 at johannesburg-10 |
+| Rounds are put off | 0.00; 0.03; 0.15 at johannesburg-6 | 0.06; 0.17; 0.55 at tokyo-10 | 0.08; 0.11; 0.43 at tokyo-10 | 0.06; 0.15; 0.36 at osaka-8 | 0.02; 0.04; 0.23 at melbourne-8 |
+| A sync is under way | 0.45; 0.60; 0.88 at seoul-4 | 0.62; 0.60; 0.84 at toronto-10 | 0.63; 0.56; 0.81 at seoul-5 | 0.64; 0.61; 0.83 at seoul-5 | 0.53; 0.62; 0.79 at frankfurt-2 |
+| Stolen by the host | 0.30; 0.47; 0.79 at tel-aviv-5 | 0.23; 0.34; 0.75 at tel-aviv-5 | 0.23; 0.26; 0.76 at nairobi-8 | 0.22; 0.41; 0.75 at toronto-10 | 0.27; 0.37; 0.79 at seoul-4 |
+
+**The kill is survived.** The sale went to a neighbour and stayed there, and the fleet answered 499,000 a second through it. The holder's thread was 80% busy before the kill.
+
+**The goal is still missed, and this run cannot say by how much.** The hosts of two generators took two thirds of their time, and the generators were up to 10.6 s late at p99, which the shoppers' figures include. The traces do not: their slowest 1% took 1.4 s in the sale, and 2.2 s with the kill.
+Between 34 and 46 proxies had lost over 55% of their time at the end of each phase.
+
+**What stands in the way.**
+- **Far regions resend.** In both runs each region of South America that we saw among the worst sent 1,100 to 2,900 requests again each second, and most of its proxies were healthy. Those regions and Australia also had the busiest threads. We have not traced it, and the simulator should be asked first.
+- **A typical checkout in the sale has grown** from 59 ms to 67 and 81, over three fleets whose hosts took 15, 23 and 23%. Nothing was run in turn. The pacer now spaces fewer rounds on these machines, and more wake-ups may cost more there, so try that change alone.
+- **The generators.** Time each one beforehand and leave out the slowest, as the last run did. It was late by 215 ms in phase 2, and this one by 3,328.
+
+### `flapping-region` still collapses
+It had 80 machines of six cores and 30 generators, as before. **878,968 operations were never answered,** against 1.8 million at d5a93777, and it had not recovered 39 s after the last fault. We stopped it while it resolved them, so it has no report and no checked history.
+
+| Phase | 1 | 2: Osaka is slow | 3: it is cut off four times | 4 | 5 |
+|---|---|---|---|---|---|
+| Succeeded at the proxies, thousands a second | 106 | 104 | 97 | 99 | 89 |
+| Refused | 4 | 5 | 32 | 35 | 66 |
+| The thread of seoul-9 is busy | 0.68 | 0.93 | 0.99 | 1.0 | 0.98 |
+| It runs, a second | 3,100 | 4,000 | 3,300 | 3,000 | 640 |
+| It receives messages, thousands a second | 12 | 13 | 15 | 26 | **74** |
+
+One of Osaka's two machines lost 70% of its time from the start. But the collapse was at seoul-9, whose host was well. It held the hottest objects, and its thread was full from phase 2 on.
+After the last fault it received 115 messages for each operation that it ran, and lost a quorum five times. So the windows do not bound what 400 origins send to a holder that has fallen silent. Which messages those were is the next question.
