@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** A misspelt reason passes mypy, unless that is run with `--strict-equality`.
+
 Found by: a test of an application engineer's work
 
 **How it showed.** `reason("shop.hold", error) == "sould out"` passes, unless mypy has `--strict-equality`. It breaks PROC-N4.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** A recovery of many shelves at once puts them all on five proxies, which may pass `--memory` and refuse writes. Raise `--memory` first.
+
 Found by: a test of recoveries with old disks and full memory, on real processes
 
 **How it shows.** Two regions of a cluster of 42 were lost, and 30 shelves recovered. Five proxies reached 567 to 666 MiB of 512, while a dozen were empty. Most writes that were tried got 429.

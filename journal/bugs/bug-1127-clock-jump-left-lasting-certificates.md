@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** A certificate that is signed while most clocks are ahead can last that much longer than 30 days. Rotate the authority after the repair.
+
 Found by: a test of joins and certificates from outside
 
 **How it showed.** All clocks were ten years ahead for 70 s. After the repair, every proxy kept a certificate of 3,680 days.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** A cluster that is restored from a backup of a recovered one refuses operation IDs without an epoch, on all keys. Use Fletch's clients, or append the epoch.
+
 Found by: a review of the known limits
 
 **How it shows.** A cluster recovers a shelf, and is backed up. In the restored cluster a new ID without an epoch gets 410 on any key, also on one that the recovery never touched.

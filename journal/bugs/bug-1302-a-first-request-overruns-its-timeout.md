@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** In a crowd of new connections, a first request can wait far beyond its `Fletch-Timeout`. Keep connections open, and set a deadline in the client.
+
 Found by: a review of the known limits
 
 **How it shows.** While a crowd of new connections has used up their share of the processor, a further one sends a request with `Fletch-Timeout: 200ms`. It has no answer a second later.

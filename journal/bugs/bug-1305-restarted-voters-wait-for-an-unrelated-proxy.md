@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** A shelf stays refused if three of its voters restart together just as any other proxy dies. Start that one, or run `fletch confirm-disk --all`.
+
 Found by: a review of the known limits
 
 **How it shows.** Three of a shelf's voters restart together, just as a proxy that is no voter dies. All five then run on their own disks, and the shelf is still refused a minute later. Without that death it serves.

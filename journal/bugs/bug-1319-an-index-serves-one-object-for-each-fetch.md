@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** Calls queue for seconds if `ctx.need` leads each through one index to a new object in another region. Keep an index's objects in one region.
+
 Found by: a simulated sale
 
 **How it shows.** Sixty calls at once each take the next object of an index, by `ctx.need`. The objects are in three regions in turn. The last call ends after 6.2 s.

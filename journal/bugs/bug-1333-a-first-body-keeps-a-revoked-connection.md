@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** A revoked token's connection lasts up to 9 s if its first request has half a body. Nothing is served on it.
+
 Found by: a test of the fix for bug 1223, from outside
 
 **How it shows.** A new connection sends a head with a token, and half of a small body. The token is revoked. The connection lasts 8 s more, and then gets 408. Nothing is served.

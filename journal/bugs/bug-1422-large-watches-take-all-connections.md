@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** If a browser's watches do not fit into five streams, as with six of 260 keys, some keep turning stale, and requests wait half a second or more. Watch fewer keys in each, or put a balancer with HTTP/2 in front.
+
 Found by: a test of browsers' watches from outside
 
 **How it showed.** A page with one URL had six watches of 260 keys. Every other request then timed out. With 250 keys each, none did.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** If six of a browser's watches have tokens that may not read each other's keys, some keep turning stale, and requests wait half a second or more. Use one token for all of them.
+
 Found by: a test of the fix of [bug 1430](bug-1430-watches-with-other-claims-fight-for-a-stream.md) from outside
 
 **How it shows.** One user has a JWT for each of six shows, and the rule is `seat/{show}`. All six watches are live, and none of the page's three reads is answered. With five shows, all are. 4fe11fcb has the bug too.

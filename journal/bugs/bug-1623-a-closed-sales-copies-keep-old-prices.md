@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** A `PUT` of a price book misses its copies once all allotments are closed. Nobody pays those prices. Show the book's.
+
 Found by: a test of allotments from outside
 
 **How it shows.** An event's only block is closed, and a `PUT` changes its price book. Eleven seconds later the copies have the old prices. `reprice` does reach them. Nobody is charged the old price, since a closed allotment sells nothing. It breaks ALLOT-3.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** A shelf that retires over links of a few Mbit/s between proxies can stop all others for minutes, above all if its objects are large. Give each proxy 20 Mbit/s or more.
+
 Found by: a test of the operator's tools, on real processes
 
 **How it shows.** Seven proxies had 3 Mbit/s each way, queues of 100 ms, BBR, and 8 MB of objects, on shared cores. After `fletch leave --retire`, shelves and the atlas lost their leaders again and again.

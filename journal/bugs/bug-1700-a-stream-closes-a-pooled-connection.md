@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** Behind a balancer, a user who opens a watch while 16 connections count for her can rarely cost another's request a 502. Retry it with the same ID, as the clients do.
+
 Found by: the fix of [bug 1200](bug-1200-users-limit-closes-a-pooled-connection.md), of which this is the rest
 
 **How it shows.** A user has as many connections as she may, some of them idle in a balancer's pool, and opens a watch. One idle connection is closed. A request that is just then on its way over it gets the balancer's 502.

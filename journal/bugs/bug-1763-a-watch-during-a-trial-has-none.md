@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** In a browser, a watch of dozens of absent keys that begins just after another can leave the user's other watches stale for seconds. Create those keys first.
+
 Found by: a test of the fix of [bug 1432](bug-1432-many-small-watches-never-settle.md) from outside
 
 **How it shows.** A page with four live watches began a small one, which took the trial, and at once one of 60 absent keys. Five of the six were not live for 11 s. That was the client from before that fix, whose rule of one trial at a time is unchanged.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** In a browser, a new watch can cost a user five requests of her rate for each absent key that she watches already, so she may get 429. Create those keys first.
+
 Found by: a comparison of the tests of [bug 1431](bug-1431-sharing-spends-a-users-rate.md) with the one that they had replaced
 
 **How it shows.** A page watches 14 absent keys, and begins one more watch. That joins their stream, which ends and begins anew. The proxy takes 70 requests from her burst of 100.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** Under `--placement pull`, a rush on one object can leave 504s and a backlog of a minute. Use the default placement.
+
 Found by: [the comparison of the placements](../placement.md)
 
 **How it shows.** In the timed simulator, with slow cores, five regions send 700 writes a second to one block. Under `pull`, 49 to 71% of them wait over a second, on four seeds. Under the default placement, under 5% do.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** Two proxies that only two detours in a row would join may stay apart. Mend one of the broken pairs.
+
 Found by: [the design of detours](../detours.md#limits)
 
 **How it shows.** Each of four regions reaches only those beside it. Messages get from the first to the third, and from the second to the fourth, but not from the first to the fourth.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** If a shelf is stranded and its holder has died, it stops a neighbour that gave it objects in the last two minutes and whose holder has died too. Bring the stranded one back, or recover it.
+
 Found by: the fixing of [bug 1307](bug-1307-a-stranded-shelf-stops-a-neighbour.md)
 
 **How it shows.** A shelf gives objects to a neighbour, which is then stranded. Both holders die or restart. The giver's objects are refused until the neighbour is back, though four of its voters run.

@@ -2,6 +2,8 @@
 
 State: open
 
+**For users.** Where many proxies share a few cores, endless procedure calls at all of them can add over 100 ms to the slowest operations of others. Give each proxy cores of its own.
+
 Found by: `fletch-lab attack spin-everywhere`
 
 **How it showed.** Fifteen proxies shared five cores of a busy machine. In ten runs the attack added 48 to 771 ms to the neighbour's remote p99, and in seven it added over the 100 allowed.
