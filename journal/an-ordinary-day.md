@@ -21,6 +21,20 @@ Three runs each, in turn, with `--seconds 0.2`. Six more proxies, in 3 regions o
 The machine was fuller than in the runs below, and its host took more: 28 to 72 s of the processors' time in each old run. The newer build has all the other work up to then, and the later heartbeat below.
 With less stolen, 1505b3b5b had medians of 23.9 to 33.9 ms and 815 to 929 µs, against 36.5 to 65.1 and 1,058 to 1,093. Runs this short include the first check of many shoppers' tokens.
 
+**The last figures** are of a0e1d92e, with nothing beside it. Again there were three runs each, in turn, with `--seconds 0.2` and new seeds. All twelve histories were right. Every goal is still missed.
+
+| | Goal | 86c36ac3 | a0e1d92e |
+|---|---|---|---|
+| Checkouts' median, ms | 23 | 54.3, 33.8, 35.8 | 24.6, 24.2, 34.4 |
+| Their p99 | 172 | 288, 192, 197 | 182, 176, 220 |
+| Regional reads' median | 24 | 43.3, 31.3, 32.7 | 26.8, 25.9, 30.7 |
+| µs an operation | 520 | 1,037, 976, 1,051 | 846, 855, 860 |
+| With `--proxies 2`: checkouts' median | 23 | 69.0, 68.4, 62.5 | 25.5, 25.3, 28.3 |
+| – their p99 | | 218, 219, 211 | 179, 179, 195 |
+| – regional reads' median | | 61.2, 60.1, 55.6 | 25.8, 26.0, 27.2 |
+| – µs an operation | | 775, 753, 730 | 691, 671, 671 |
+| Processors' seconds that the host withheld from both plays | | 81, 18, 19 | 122, 35, 108 |
+
 **The comparison on 40 regions was not run.** The simulator has a median of 26.8 ms, a p99 of 213 and a regional p99 of 50.3. The best PostgreSQL's real figures are 28.2, 243 and 50.8.
 On 4 real regions of 2 the regional PostgreSQL was still ahead at the median, by 27.2 against 28.1. That was one run on four cores of a busy machine. This is the command:
 

@@ -57,6 +57,23 @@ These figures include [the end of speculation](guests-by-default.md), and compre
 
 Runs of one block had seemed to hang. They did not: after any play, the lab asked about each of 380,000 expiries, 512 at a time and across oceans. It now asks 2,048 at a time, and a run takes 80 s.
 
+## One block, a feed and a kill, three times each
+These ran later, in turn, with new seeds. All 18 histories were right. The newer lab played both, with `--blocks 1 --rate 39000`, `--feed --rate 35000` and `--kill --rate 25000`. The searches of 86c36ac3 began at 17,500.
+
+| | Goal | 86c36ac3 | 4d7db953 |
+|---|---|---|---|
+| One block, the best step that held | 35,000 | 17,439; 17,326; 17,648 | **none**; 39,026; 45,162 |
+| The most served in any step | | 18,792; 18,775; 19,433 | 27,247; 43,013; 45,162 |
+| With a feed, the best step that held | 40,000 | none; 17,515; 18,708 | **none; 37,205; 34,928** |
+| The most served in any step | | 10,882; 18,488; 18,989 | 16,466; 37,205; 36,807 |
+| The feed's longest lag, s | | 2.7; 1.0; 0.9 | 6.6; 2.3; 1.7 |
+| The longest checkout after the kill, s | 2 | never answered; 5.6; 16.2 | 0.80; 0.74; 0.68 |
+| Seconds until no backlog was left | 5 | not within the 9 that were played | 1; 1; 0 |
+| Processors' seconds that the host withheld from all three plays | | 1,434; 273; 132 | 974; 260; 62 |
+
+**The feed misses its goal,** and both runs that held are below the single run above. The first pair met a very busy host, and no lower rate was tried there.
+25,000 is more than 86c36ac3 can serve, so it was behind before the kill. Its column says little of its failover.
+
 ## What stands in the way
 - **The bed.** At 50,600 offered, 96% are served, where a step needs 97%. The thread is then 88% busy, and the other 28 cores 81%. A third of the thread is the holder's own carts, which 400 proxies would spread out.
 - **A quarter of the thread still runs or awaits procedures.** The workers rest while it serves its own calls. They also share three processors with snapshots, compression, sockets and the collector.

@@ -67,8 +67,22 @@ It now goes by the quickest tenth, allows 10 ms, and starts tasks evenly.
 | the old window, at beb09cb7 | 15.3, 15.7, 14.3 | 70 to 79 | 170, 166, 178 |
 | the new one, at 107e07dc | 23.5, 23.4, 20.6 | 56 to 58 | 116, 111, 107 |
 
-**So both goals are now missed.** The sale's p99 still rises by two thirds, and the job is 4.6 times as fast as the script, where five was asked. We kept the new window, since the sale matters more.
+**So both goals were then missed.** The sale's p99 still rises by two thirds, and the job is 4.6 times as fast as the script, where five was asked. We kept the new window, since the sale matters more.
 A `--rate` is what protects a sale: the script's 650 calls a second cost it 2 ms.
+
+## The last figures
+The same bed, in turn, with new keys. The script ran on a cluster of 86c36ac3, and `each` on one of 4402b22a. Every order was refunded once, and no hold failed.
+
+| | The script | `each` |
+|---|---|---|
+| The refund, s | 105.0, 102.7, 113.9 | 19.2, 19.8, 19.5 |
+| The sale's p99 alone, ms | 88, 87, 88 | 46, 47, 79 |
+| Its p99 beside the refund | 89, 90, 93 | 94, 93, 98 |
+| Its p50 alone | 44, 44, 44 | 24, 24, 24 |
+| Its p50 beside the refund | 46, 46, 46 | 44, 41, 45 |
+
+The job is 5.2 to 5.8 times as fast as the script, which meets the goal of five. The script was not timed on the newer cluster.
+**The sale still does not keep its p99,** which doubled in two runs of three. The p99 alone rests on only 600 holds.
 
 ## A second look
 These runs had ten proxies on three cores of a busy machine. They count processor time and order well, and say nothing of a sale's p99.
