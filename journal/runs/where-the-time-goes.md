@@ -224,7 +224,7 @@ The same shape, with seed 9804, and no generator left out. The two runs cost 221
 Between 34 and 46 proxies had lost over 55% of their time at the end of each phase.
 
 **What stands in the way.**
-- **Far regions resend.** In both runs each region of South America that we saw among the worst sent 1,100 to 2,900 requests again each second, and most of its proxies were healthy. Those regions and Australia also had the busiest threads. We have not traced it, and the simulator should be asked first.
+- **Far regions resend.** In both runs each region of South America that we saw among the worst sent 1,100 to 2,900 requests again each second, and most of its proxies were healthy. Those regions and Australia also had the busiest threads. [They are not the tail](#the-far-resends-were-not-the-tail).
 - **A typical checkout in the sale has grown** from 59 ms to 67 and 81, over three fleets whose hosts took 15, 23 and 23%. Nothing was run in turn. The pacer now spaces fewer rounds on these machines, and more wake-ups may cost more there, so try that change alone.
 - **The generators.** Time each one beforehand and leave out the slowest, as the last run did. It was late by 215 ms in phase 2, and this one by 3,328.
 
@@ -241,3 +241,43 @@ It had 80 machines of six cores and 30 generators, as before. **878,968 operatio
 
 One of Osaka's two machines lost 70% of its time from the start. But the collapse was at seoul-9, whose host was well. It held the hottest objects, and its thread was full from phase 2 on.
 After the last fault it received 115 messages for each operation that it ran, and lost a quorum five times. So the windows do not bound what 400 origins send to a holder that has fallen silent. Which messages those were is the next question.
+
+### The far resends were not the tail
+This is from the metrics and logs of the last two runs, in phase 2, before the kill. Pairs of figures are those of f9a68f21 and 4402b22a.
+
+**South America resent because some shelf, anywhere, had a new leader.** That news puts every request in doubt, and a read without a window was then sent again at an age of 330 ms. From there a shared read takes longer than that.
+Starved hosts caused most of the 26 and 42 changes of leader, against 11 at 96c9bee0. For each, São Paulo, Buenos Aires and Santiago resent 800 to 1,060 requests apiece, which is about 0.4 s of their reads of the sale.
+Such a read only joins another batch, and its first answer still counts. The batches were counted too, though their retry sent nothing.
+
+The simulator confirms it with [the sale alone](../../lab/plans/the-sale-alone.json), on 120 proxies, for 14 s and without the kill. Proxies stutter in turn, so that leaders change.
+Its hops are quicker than the fleet's, so all that Osaka sends was delayed by 25 ms. The median read of the sale then takes 311 ms, as against 325 and 312 on the fleet. One seed each, and no history was checked:
+
+| | Changes of leader | Resends | The sale's checkouts: p99, ms | Cores |
+|---|---|---|---|---|
+| Without the delay | 27 | 1,830 | 325 | 32.0 |
+| Without the stutters | 0 | 0 | 403 | 28.7 |
+| With both | 27 | 87,115 | 423 | 28.7 |
+| With both, and a shared read is given twice its usual trip | 26 | 1,815 | 422 | 28.7 |
+
+So the resends can be ended, and **that shortens no wait.** Nor are they needed to explain the threads. The median one of those regions was 0.44 to 0.48 busy, against the fleet's 0.40, with an eighth more reads and watchers at every proxy.
+Apart from the holder's, the threads above 0.8 were on one machine in Johannesburg and one in Melbourne, whose syncs took 8 to 26 ms.
+
+**The slow checkouts were near sick hosts.** As the proxies timed them, 1,990 and 18,550 of a million took over a second. In the first run, 71% of those were at the 67 proxies that lost over 45% of their time.
+In the second, 55% were in Johannesburg, Nairobi and Cape Town, which have no part in the sale, and 5% in South America. The last two probably got Johannesburg's clients.
+
+**A rule of ours prolonged that.** A starved proxy gave up its own shelf after 1.2 s at the median. But [it kept another's for 15 s](../fitness.md#a-hot-potato), lest a sale go round its voters.
+Over the two runs, that held six shelves on bad hosts for 4 to 14 s after their proxies had called themselves unfit. None was the sale's, and three were in Johannesburg at once.
+One of those had rounds of up to 830 ms, and an election that its holder won began the 15 s anew. On a bad host a stand-in should keep only a sale.
+Two stories show that change, but **its gain is not measured,** since the timed simulator has no hosts that steal.
+
+**The data neither blame nor clear the pacer.** More wake-ups would cost processor time, and an operation took 606, 587 and 618 µs in the three runs. Before the sale a typical checkout took 39, 37 and 44 ms.
+In it the hosts took 16, 26 and 24% on average, but that is not all. These are the medians of the regional p99, among proxies that lost under a quarter of their time:
+
+| Threads that wait for a core | 96c9bee0 | f9a68f21 | 4402b22a | Rounds are put off, in the last two |
+|---|---|---|---|---|
+| Under 0.4 | 106 ms | 150 | 148 | 1% of the time |
+| Over 1.1 | 124 | 172 | 231 | 3 and 7% |
+
+Both kinds grew slower, also those that hardly waited for a core, and whose pacing the change should least affect. A commit also waits for other proxies' hosts. Only runs in turn on one fleet can settle it.
+
+Neither change is in the code yet.
