@@ -103,3 +103,62 @@ Late loans and a centre that says that it is full were not tried again: [going-h
 - **A region that is twenty times slower** has no time even for its fixed costs. It collapses as before, until the shelf has left it.
 - **Windows begin too wide for a weak holder.** 120 origins have 5,760 places, which were 5 s of its work. They close only as those are answered.
 - **No wait is bounded while demand stays above capacity.** The backlog grows by the difference, and the refused wait their turns. Checkouts go first, so holds wait longest.
+
+## The fourth collapse: retries through windows that were never full
+[On 400 real proxies](runs/where-the-time-goes.md), `flapping-region` ended with seoul-9 receiving 74,000 messages a second, and running 640 operations. **The changes below make that collapse rarer, and do not end it.**
+
+### The real run
+- **Why it had two shelves.** Shelf 373 is Osaka's. Its home found its host bad, and handed it to seoul-9 before the load began. It stayed there until that lost its quorum, 127 s later. The metrics do not show that seoul-9's own shelf was hot too.
+- **Why it was 68% busy before any fault.** Its host took 42% of its time at the start of that phase, and 23% at its end. Procedures took 8% of the thread. For 3,100 runs a second it also handled 22,000 messages, 790 moves and 650 requests of its own clients. There is no profile.
+- **In the last phase** the origins sent 53,000 requests again each second, and 99,000 were under way at its end. The guests that seoul-9 declined had risen from 1 to 260 a second, and 1,800 operations gathered in Stockholm.
+
+### The bed
+400 simulated proxies play the workload's traffic with 200 events, 120,000 carts and 30,000 operations a second, beside the whole sale. After 4 s Osaka is cut off for 3 s.
+Whichever proxy holds the sale's counter is some times slower. That, and the counts of messages by kind, were a temporary change to the simulator.
+Without the cut, a holder that is seven times slower carries the load. With it, the successor got this in the ninth second, and ran 554 operations:
+
+| Of 24,800 messages | |
+|---|---|
+| Retries of reads, of objects that their origins did not know to be hot | 8,200 |
+| Retries of such operations | 6,000 |
+| Retries of operations on hot objects | 750 |
+| First tries of operations; of reads | 2,200; about 1,800 |
+| Wants and parcels | 2,100 |
+| Parties | 1,200 |
+| Questions and news about leaders | 1,200 |
+
+Half came from the proxies of its own region. So the rule for a silent holder of hot objects covered one retry in twenty.
+
+### The causes
+| The decision | Its wrong input | Now |
+|---|---|---|
+| A request is one of a few, and is sent again after 0.8 s, or sooner on any news of a loss | its own window's count and waits. An origin without an arrow takes the window of the key's bucket, so one holder's requests are in a dozen windows at each of 400 origins. Most are nearly empty, and see few answers | an answer that has met a long queue holds back all retries of its origin, to twice its whole trip, but for those to a new leader. Meanwhile any silent window gets one retry at a time |
+| A read waits in the work queue | that windows bound such reads. Each waited for seconds behind operations, and brought retries and copies | only the reads of hot objects wait |
+| Nothing is contested behind a backlog | only objects that some origin knew as hot were behind it. Others left for the centre, and a chased operation took two of the sale's blocks after them | the whole shelf is |
+
+One run in each cell, of 20 s. It has the operations that wait at the end; the retries that were not shared reads; and the elections, of which the cut explains eleven.
+
+| Slowdown, seed | Before | With all three |
+|---|---|---|
+| 5.5, 1 | 18,100 and rising; 84,000; 11 | 6,600; 32,000; 11 |
+| 6.25, 2 | 80,800; 393,000; 14 | 43,100 and level; 45,000; 11 |
+| 7, 1 | 109,000 | **120,000**; 554,000; 16 |
+
+About 1,600 wait on a healthy cluster. At 5.5, seed 2 recovered without any change. Runs near this edge differ widely, so these are few. Nothing was run on real processes.
+
+### What failed
+- **Going by the wait that an answer reports,** and not by its trip. A full holder cannot tell how long a request lay in its sockets. At 6.25 that left 116,000 waiting.
+- **Either of the first two changes alone,** in their first forms. At 7 each made over 650,000 retries, and both together 67,000.
+- **Doubling each request's wait for a retry.** It cured a bed of 120 proxies, and at 5.5 left 67,000 waiting after 18 s.
+- **Letting reads pass only once the queue is 0.4 s long.** At 7 it made 547,000 retries, against 33,000.
+- **One retry at a time to every silent window.** It helped those first forms, and gained nothing with the trip. It would also delay the recovery from an ordinary loss.
+
+### What is left
+- **The first forms did better at 7,** with 61,000 to 79,000 waiting. They believed in a queue for four times its length, and the last one does for 2.55 s. Try that first.
+- **First tries are not bounded either.** With almost no retries, the queue at 6.25 was still 6 s long, and wants and parcels were a third of the messages. The many windows that lead to one holder still admit too much.
+- **A chased operation carries even hot objects** to a shelf that has declined its want.
+- **Each shelf that returns home puts every request in doubt,** and the sale's own shelf returns in the midst of its backlog.
+- **A flood of reads of objects that are not hot** now meets only the gate and the windows. The audit's scenarios and fresh seeds have not been run with that.
+- The cut of six proxies at 90% of their capacity is still not traced.
+
+None of these changes is in the code yet.

@@ -239,8 +239,8 @@ It had 80 machines of six cores and 30 generators, as before. **878,968 operatio
 | It runs, a second | 3,100 | 4,000 | 3,300 | 3,000 | 640 |
 | It receives messages, thousands a second | 12 | 13 | 15 | 26 | **74** |
 
-One of Osaka's two machines lost 70% of its time from the start. But the collapse was at seoul-9, whose host was well. It held the hottest objects, and its thread was full from phase 2 on.
-After the last fault it received 115 messages for each operation that it ran, and lost a quorum five times. So the windows do not bound what 400 origins send to a holder that has fallen silent. Which messages those were is the next question.
+One of Osaka's two machines lost 70% of its time from the start. But the collapse was at seoul-9, whose host took only 7 to 10% during it. It held the hottest objects, and its thread was full from phase 2 on.
+After the last fault it received 115 messages for each operation that it ran, and lost a quorum five times. So the windows do not bound what 400 origins send to a holder that has fallen silent. [The simulator shows](../a-weak-holder.md) that most such messages are retries.
 
 ### The far resends were not the tail
 This is from the metrics and logs of the last two runs, in phase 2, before the kill. Pairs of figures are those of f9a68f21 and 4402b22a.
