@@ -105,7 +105,7 @@ Late loans and a centre that says that it is full were not tried again: [going-h
 - **No wait is bounded while demand stays above capacity.** The backlog grows by the difference, and the refused wait their turns. Checkouts go first, so holds wait longest.
 
 ## The fourth collapse: retries through windows that were never full
-[On 400 real proxies](runs/where-the-time-goes.md), `flapping-region` ended with seoul-9 receiving 74,000 messages a second, and running 640 operations. **The changes below make that collapse rarer, and do not end it.**
+[On 400 real proxies](runs/where-the-time-goes.md), `flapping-region` ended with seoul-9 receiving 74,000 messages a second, and running 640 operations. **The changes below are not in the code yet. They make that collapse rarer, and do not end it.**
 
 ### The real run
 - **Why it had two shelves.** Shelf 373 is Osaka's. Its home found its host bad, and handed it to seoul-9 before the load began. It stayed there until that lost its quorum, 127 s later. The metrics do not show that seoul-9's own shelf was hot too.
@@ -130,7 +130,7 @@ Without the cut, a holder that is seven times slower carries the load. With it, 
 Half came from the proxies of its own region. So the rule for a silent holder of hot objects covered one retry in twenty.
 
 ### The causes
-| The decision | Its wrong input | Now |
+| The decision | Its wrong input | The change |
 |---|---|---|
 | A request is one of a few, and is sent again after 0.8 s, or sooner on any news of a loss | its own window's count and waits. An origin without an arrow takes the window of the key's bucket, so one holder's requests are in a dozen windows at each of 400 origins. Most are nearly empty, and see few answers | an answer that has met a long queue holds back all retries of its origin, to twice its whole trip, but for those to a new leader. Meanwhile any silent window gets one retry at a time |
 | A read waits in the work queue | that windows bound such reads. Each waited for seconds behind operations, and brought retries and copies | only the reads of hot objects wait |
@@ -160,5 +160,3 @@ About 1,600 wait on a healthy cluster. At 5.5, seed 2 recovered without any chan
 - **Each shelf that returns home puts every request in doubt,** and the sale's own shelf returns in the midst of its backlog.
 - **A flood of reads of objects that are not hot** now meets only the gate and the windows. The audit's scenarios and fresh seeds have not been run with that.
 - The cut of six proxies at 90% of their capacity is still not traced.
-
-None of these changes is in the code yet.
