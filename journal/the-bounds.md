@@ -71,6 +71,7 @@ A witness may have joined after the copies were made. So restarted proxies that 
 
 A witness saves a mark before it answers its client, and gossip once a second. One that is removed or starts empty has gone back too. [Bug 1461](bugs/bug-1461-no-witness-is-left.md) lists the gaps that are no proven bounds. A witness does not dial proxies that it knows to be removed. A proxy is not waited for if the atlas had called it silent while the group still served and has had a leader since the restart,
 or had yet to hear that it has started. If you confirm disks, nobody is waited for. So do not restore several proxies from copies of their disks. Start them empty instead: an empty disk gets a new identity, and counts as a lost replica.
+From version 4, every replica is also a witness of the other shelves' commits on which its log rests, so a moved object has [one copy](logged-marks.md) even after such a loss. With snapshots from before version 4 that go unnoticed it can have two: its old shelf finds no note in the folders and no mark in any log, whether the power failed before the move or the disks went back to then.
 If a newer disk returns after such a loss, its replica catches up afresh. When its entries contradict the leader's, it first keeps its log in `store/aside`. That takes a roughly right wall clock, by which unsure voters choose their term.
 Its atlas gives way too, so what was confirmed after the restore holds. For that, the atlas's version leaps to one from the wall clock after a restart of all its voters.
 Only that proxy's log tells of the loss. If it knows of proxies or shelves that the cluster has forgotten, it exits, and must start empty.
@@ -112,6 +113,15 @@ provided that the fault was shorter than the error. Two traces remain. The IDs t
 when their dates truly come, an object that dropped their receipts answers 410 for as long as those dates span. And clocks that stay
 ahead for over four times their error are believed in the end.
 An object keeps four such spans apart, so after more than three different errors it may also answer 410 for dates between them.
+
+### Starts from a time
+A start can miss changes if most clocks were slow, and were corrected where no proxy could see it. A correction that never gains 3 s more than a tenth of the time that it takes is unseen too, since a monotonic clock may drift as much.
+
+> A: machines with right clocks are off for 90 s, take a write, and are off for 60 s. B: they are off for 120 s, take it under clocks that are 30 s slow, and are off for 30 s while those are corrected.
+> Every proxy sees the same in both, so a gap in B would be a gap after every power cut.
+
+### Servers that hide themselves
+Without `Fletch-Attempt`, a request that came straight and the second copy from a server that rewrites `Host` are the same bytes to the proxy, and their answers are the same to the client. [Bug 1170](bugs/bug-1170-host-taken-for-proof.md) has both runs.
 
 ### Receipts
 - A receipt is kept for five minutes (`--receipts`) from *the time in its ID*. A later retry gets its first outcome or 410,

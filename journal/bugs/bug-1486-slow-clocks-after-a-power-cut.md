@@ -30,7 +30,7 @@ Two earlier fixes stay. A proxy counts on while the atlas's time stands still (`
 **Cost.** A freeze of all machines, as when a laptop with `fletch dev` sleeps, looks like a step, so earlier starts get a needless gap. A proxy that has seen a step answers starts from a time with 503 for 5 s.
 If the clocks are still slow, a time like `2h` that reaches back beyond the outage covers as much more as they are slow.
 
-**What no design can mend** is in [the guarantees](../../docs/guarantees.md#starts-from-a-time), with its two runs. A gap in one would be a gap after every power cut.
+**What no design can mend** is in [the guarantees](../../docs/guarantees.md#starts-from-a-time), and [the-bounds](../the-bounds.md#starts-from-a-time) has its two runs. A gap in one would be a gap after every power cut.
 
 A separate check repaired clocks that were 9 s slow in four equal steps, on real proxies. A start from before that missed a change, with no gap.
 Each step was within what right clocks may show. Adding them up would catch only quick ones, since monotonic clocks may drift by 3 s in 30. So the bound names them.
