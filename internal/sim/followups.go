@@ -148,7 +148,7 @@ func (j *jobs) page(state node.FollowUpState, then func(node.FollowUpPage)) {
 	j.operatorsProxy().FollowUps(node.FollowUpQuery{State: state, Limit: pick(j.draw, 3, 1000)}, 2*time.Second, func(page node.FollowUpPage) {
 		for i, found := range page.Found {
 			f := found.FollowUp
-			unknown := c.followUps.byID[f.ID] == nil && c.atlas.RecoveryEpoch() == 0
+			unknown := c.followUps.byID[f.ID] == nil && c.atlas.Losses().Count() == 0
 			if unknown || f.Progress.Failed != (state == wire.Failed) || i > 0 && page.Found[i-1].FollowUp.ID.Compare(f.ID) >= 0 {
 				violate("a listing of state %d has %s", state, brief(f))
 			}
@@ -223,7 +223,7 @@ func (j *jobs) outstanding() []object.OpID {
 				return false
 			}
 		}
-		return c.atlas.RecoveryEpoch() > 0
+		return c.atlas.Losses().Count() > 0
 	})
 }
 

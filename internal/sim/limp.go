@@ -83,7 +83,7 @@ func (t *trial) awaitMostWithout(victims []*Machine) error {
 	spared := func(p *atlas.Proxy) bool {
 		return slices.ContainsFunc(t.but(victims), func(m *Machine) bool { return t.member(m) && m.ID() == p.ID })
 	}
-	mostSpared := func() bool { return t.atlas.MostProxies(spared) }
+	mostSpared := func() bool { return t.atlas.Electorate().Most(spared) }
 	if !t.plan.Handicap.silences() || mostSpared() {
 		return nil
 	}

@@ -32,8 +32,8 @@ func TestCallsThatFindKeysRunOnceAcrossARecovery(t *testing.T) {
 			w := newRecoveryTrial(seed, destroyed, false)
 			w.plan.AddNeeds(400)
 			w.clients.Load = w.plan.Load
-			if err := w.guarded(w.play); err != nil || w.atlas.RecoveryEpoch() == 0 {
-				t.Fatalf("%d shelves were lost; error: %v", w.atlas.RecoveryEpoch(), err)
+			if err := w.guarded(w.play); err != nil || w.atlas.Losses().Count() == 0 {
+				t.Fatalf("%d shelves were lost; error: %v", w.atlas.Losses().Count(), err)
 			}
 		})
 	}

@@ -95,7 +95,7 @@ func (m *lostShelf) declareLost() {
 	m.Until(5*time.Second, func() bool { return !slices.ContainsFunc(m.atlas.Shelves, doomed) })
 	for _, s := range m.atlas.Shelves {
 		if s.Stranded {
-			result := m.Command(m.bystander, atlas.Command{Recover: s.ID, AssumeStopped: !m.atlas.CanFence(&s)})
+			result := m.Command(m.bystander, atlas.Command{Recover: s.ID, AssumeStopped: !m.atlas.Losses().CanFence(&s)})
 			m.require(result.Status == object.Succeeded, "recovering shelf %d: %s", s.ID, result.Detail)
 		}
 	}
@@ -121,7 +121,7 @@ func TestRecoveryNeedsAStrandedShelfAndTheWord(t *testing.T) {
 	}
 	crashAll(m.voters[:3])
 	m.Advance(2 * m.atlas.Settings.RetireAfter)
-	m.require(m.atlas.RecoveryEpoch() == 0 && m.Get(m.bystander, "a").Outcome.Status.Refused(), "the shelf was recovered unasked")
+	m.require(m.atlas.Losses().Count() == 0 && m.Get(m.bystander, "a").Outcome.Status.Refused(), "the shelf was recovered unasked")
 	for _, voter := range m.voters {
 		voter.Restart()
 	}
@@ -340,7 +340,7 @@ func keepMoving(t *testing.T, dawdles func(now, lostAt time.Duration) bool) {
 	// One shelf's parcels dawdle for longer than the rounds would take.
 	var lostAt time.Duration
 	m.Watch(func(_, _ *Machine, message wire.Message) bool {
-		if m.atlas.RecoveryEpoch() == 0 {
+		if m.atlas.Losses().Count() == 0 {
 			lostAt = m.now
 			return true
 		}
@@ -524,7 +524,7 @@ func TestRecoveryWaitsForAVoterThatItCanFreeze(t *testing.T) {
 	m.Advance(2 * time.Second)
 	// The last voter is cut off just as the shelf is given up. All five might be together now.
 	m.Watch(func(from, _ *Machine, message wire.Message) bool {
-		return from != m.voters[4] || m.atlas.RecoveryEpoch() == 0
+		return from != m.voters[4] || m.atlas.Losses().Count() == 0
 	})
 	m.declareLost()
 	m.Advance(time.Minute)
@@ -543,7 +543,7 @@ func TestAShelfWithoutASurvivorNeedsTheOperatorsWord(t *testing.T) {
 	m.Isolate(m.voters...)
 	m.require(m.Until(time.Minute, func() bool { return m.atlas.Shelf(m.shelf).Stranded }), "the shelf is not stranded")
 	result := m.Command(m.bystander, atlas.Command{Recover: m.shelf})
-	m.require(result.Status == object.Invalid && m.atlas.RecoveryEpoch() == 0, "a shelf that has all its voters was given up: %s", result.Detail)
+	m.require(result.Status == object.Invalid && m.atlas.Losses().Count() == 0, "a shelf that has all its voters was given up: %s", result.Detail)
 }
 
 func TestAnIDDatedAheadDoesNotRunAgainAfterARecovery(t *testing.T) {
@@ -665,7 +665,7 @@ func TestLateMessagesWithWrongClocksDoNotMisdateARecovery(t *testing.T) {
 		}
 	}
 	(&recoveryTrial{trial: newTrial(m.Cluster, DrawWith(1, false)), rng: m.rng}).operate()
-	m.require(m.Until(15*time.Second, func() bool { return m.atlas.RecoveryEpoch() > 0 }), "the operator waits for the late messages")
+	m.require(m.Until(15*time.Second, func() bool { return m.atlas.Losses().Count() > 0 }), "the operator waits for the late messages")
 	began := m.Wall()
 	horizon := m.recoveryReport().Horizon
 	m.require(horizon < began+object.MaxLead+millis(20*time.Second), "IDs are shut out for %d ms", horizon-began)

@@ -63,8 +63,8 @@ func TestRecoveryUnderLoadWithLowThresholds(t *testing.T) {
 	}
 	t.Parallel()
 	w := newRecoveryTrial(6, destroyed, true)
-	if err := w.guarded(w.play); err != nil || w.atlas.RecoveryEpoch() == 0 {
-		t.Fatalf("%d shelves were lost; error: %v", w.atlas.RecoveryEpoch(), err)
+	if err := w.guarded(w.play); err != nil || w.atlas.Losses().Count() == 0 {
+		t.Fatalf("%d shelves were lost; error: %v", w.atlas.Losses().Count(), err)
 	}
 }
 
@@ -88,7 +88,7 @@ func recoverAll(t *testing.T, b blow) uint64 {
 				if err := w.guarded(w.play); err != nil {
 					t.Fatalf("%v\n%v", err, w.plan)
 				}
-				if w.atlas.RecoveryEpoch() > 0 {
+				if w.atlas.Losses().Count() > 0 {
 					lost.Add(1)
 					t.Log(w.summary())
 				}
@@ -217,7 +217,7 @@ func (w *recoveryTrial) destroy(machines []*Machine) {
 	}
 	var revive func()
 	revive = func() {
-		if w.atlas.RecoveryEpoch() == 0 {
+		if w.atlas.Losses().Count() == 0 {
 			w.After(w.rng.between(0, 8*time.Second), revive)
 			return
 		}
@@ -306,5 +306,5 @@ func (w *recoveryTrial) summary() string {
 		}
 	}
 	return fmt.Sprintf("shelves=%d successors=%d unsurvived=%d revived=%d absent=%d lost=%d buckets=%d zombies=%v",
-		w.atlas.RecoveryEpoch(), successors, unsurvived, all.Revived.Count, all.Absent.Count, all.Lost.Count, all.Buckets, w.checker.zombies)
+		w.atlas.Losses().Count(), successors, unsurvived, all.Revived.Count, all.Absent.Count, all.Lost.Count, all.Buckets, w.checker.zombies)
 }

@@ -71,7 +71,7 @@ func Salvage(ctx context.Context, dirs []string, read ReadFolder, dest Store) (*
 			return nil, nil, fmt.Errorf("%s: %w", dir, err)
 		}
 	}
-	if s.newest.Restoring() {
+	if s.newest.Restore.UnderWay() {
 		return nil, nil, errors.New("this cluster's own restore had not finished: restore that backup into a new cluster")
 	}
 	if err := dest.Claim(ctx); err != nil {

@@ -91,19 +91,19 @@ func (ca *Authority) Entrusts(id object.ProxyID) bool {
 	return k != nil && k.State != Dismissed
 }
 
-// Keeping lists the proxies that have an authority's key and are in no worse a state than worst.
-func (a *Atlas) Keeping(ca *Authority, worst ProxyState) (ids []object.ProxyID) {
+// Keeping lists the proxies that have the key and are in no worse a state than worst.
+func (ca *Authority) Keeping(roster Roster, worst ProxyState) (ids []object.ProxyID) {
 	for _, k := range ca.Keepers {
-		if k.State == Keeping && a.Proxy(k.Proxy).State <= worst {
+		if k.State == Keeping && roster.proxy(k.Proxy).State <= worst {
 			ids = append(ids, k.Proxy)
 		}
 	}
 	return ids
 }
 
-// KeyLost reports whether an authority has a key, but no member of the cluster is known to have it.
-func (a *Atlas) KeyLost(ca *Authority) bool {
-	return len(ca.Certificate) > 0 && len(a.Keeping(ca, Leaving)) == 0
+// KeyLost reports whether it has a key, but no member of the cluster is known to have it.
+func (ca *Authority) KeyLost(roster Roster) bool {
+	return len(ca.Certificate) > 0 && len(ca.Keeping(roster, Leaving)) == 0
 }
 
 func (a editor) changeAuthority(c *AuthorityChange) error {
@@ -143,7 +143,7 @@ func (a editor) finishRotation(began Version) error {
 // keptSafely reports whether a keeper that is up has the key, and no other that is up still lacks it.
 func (a editor) keptSafely(ca *Authority) bool {
 	lacks := func(k Keeper) bool { return k.State == Fetching && a.Proxy(k.Proxy).State == Up }
-	return len(a.Keeping(ca, Up)) > 0 && !slices.ContainsFunc(ca.Keepers, lacks)
+	return len(ca.Keeping(a.Roster(), Up)) > 0 && !slices.ContainsFunc(ca.Keepers, lacks)
 }
 
 func (a editor) cancelRotation(began Version) error {

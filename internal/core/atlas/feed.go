@@ -95,7 +95,7 @@ func (a editor) putFeed(f Feed) error {
 		return nil
 	case len(a.Feeds) >= MaxFeeds:
 		return fmt.Errorf("a cluster has at most %d feeds", MaxFeeds)
-	case a.Restoring():
+	case a.Restore.UnderWay():
 		return errors.New("a restore is under way, whose objects a feed would miss: wait until it has finished")
 	}
 	f.ID, f.LostBefore, f.Birth = a.Version, nil, &FeedBirth{Asked: a.now}

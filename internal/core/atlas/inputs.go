@@ -36,12 +36,12 @@ type BucketRegion struct {
 // rangeShift gives each loss a range of counts of its own. Clients' floats stay exact for 8,191 losses.
 const rangeShift = 40
 
-// NewInputs announces a cut in this version. Every awaited survivor must have been heard.
+// NewInputs announces a cut in an atlas that came from Edit. Every awaited survivor must have been heard.
 // The horizon is a time that has come, and by which the lost shelves had stopped.
-func (a *Atlas) NewInputs(sources []Source, horizon object.Millis) *Inputs {
+func NewInputs(a *Atlas, sources []Source, horizon object.Millis) *Inputs {
 	inputs := &Inputs{
-		Sources: sources, Live: a.LiveShelves(), Cut: a.Version, Newest: object.ShelfID(len(a.Shelves)),
-		Floor:   (uint64(a.RecoveryEpoch()) + uint64(a.Restore.Floor>>rangeShift)) << rangeShift,
+		Sources: sources, Live: a.Losses().LiveShelves(), Cut: a.Version, Newest: object.ShelfID(len(a.Shelves)),
+		Floor:   (uint64(a.Losses().Count()) + uint64(a.Restore.Floor>>rangeShift)) << rangeShift,
 		ShutOut: object.Dates{Through: horizon, Epoch: a.NextEpoch()},
 	}
 	for name, creator := range a.BucketCreators {
@@ -49,7 +49,7 @@ func (a *Atlas) NewInputs(sources []Source, horizon object.Millis) *Inputs {
 	}
 	for _, source := range sources {
 		for _, id := range a.Members(source.Shelf) {
-			if a.Awaits(a.Shelf(source.Shelf), id) {
+			if a.Losses().Awaits(a.Shelf(source.Shelf), id) {
 				inputs.Surveyed = append(inputs.Surveyed, id)
 			}
 		}
@@ -97,37 +97,8 @@ func (in *Inputs) Lost() (ids []object.ShelfID) {
 // Shelves lists the lost shelves, and then the live ones.
 func (in *Inputs) Shelves() []object.ShelfID { return append(in.Lost(), in.Live...) }
 
-// Hidden reports whether a shelf is a successor that has not been published. It serves nothing, and may be discarded.
-func (a *Atlas) Hidden(s *Shelf) bool { return s.State == Creating && a.IsRecovering(s.ID) }
-
 // HasWholePlan reports whether a shelf is a hidden successor that has logged all of its plan.
 func (s *Shelf) HasWholePlan() bool { return s.Inputs != nil && s.Recovery != nil }
-
-// LiveShelves lists those that serve, or soon may.
-func (a *Atlas) LiveShelves() (ids []object.ShelfID) {
-	for i := range a.Shelves {
-		if s := &a.Shelves[i]; !s.Ended() && !a.Hidden(s) {
-			ids = append(ids, s.ID)
-		}
-	}
-	return ids
-}
-
-// RecoveryCut is the cut that a successor is reading, or 0.
-func (a *Atlas) RecoveryCut() Version {
-	for i := range a.Shelves {
-		if s := &a.Shelves[i]; s.Inputs != nil && s.Recovery == nil {
-			return s.Inputs.Cut
-		}
-	}
-	return 0
-}
-
-// AwaitsApproval reports whether a successor has its plan, and is held back for an operator.
-func (a *Atlas) AwaitsApproval(successor *Shelf) bool {
-	held := func(s Shelf) bool { return s.Recovering() && s.Review }
-	return successor.HasWholePlan() && successor.WaitingOn == nil && !successor.Approved && slices.ContainsFunc(a.Shelves, held)
-}
 
 // approve names a plan by its successor, which never has another.
 func (a editor) approve(id object.ShelfID) error {

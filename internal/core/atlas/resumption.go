@@ -57,18 +57,18 @@ func (v Version) dated(wall object.Millis) Version {
 	return FirstOf(v.Generation()) + min(Version(max(wall, 0)/1000)*versionsPerSecond, highestLeap)
 }
 
-// Forgot reports whether another version is of a history that this atlas's voters had forgotten when they resumed.
-func (a *Atlas) Forgot(other *Atlas) bool {
-	return a.Resumed.From < other.Version && other.Version < a.Resumed.In
+// Forgot reports whether another version is of a history that the voters had forgotten when they resumed.
+func (r *Resumption) Forgot(other *Atlas) bool {
+	return r.From < other.Version && other.Version < r.In
 }
 
 // ErrForgotten stops a proxy whose proxies and shelves may have numbers that the cluster has given to others.
 var ErrForgotten = errors.New("the cluster has gone on from old copies of its disks, and has forgotten proxies or shelves that this disk knows. " +
 	"Keep this data folder, which may have the only copy of some writes, and start the proxy on an empty one")
 
-// CheckReplaces says why a proxy cannot move on to this atlas from an earlier one, or returns nil.
-func (a *Atlas) CheckReplaces(earlier *Atlas) error {
-	if a.Forgot(earlier) && (len(earlier.Proxies) > a.Resumed.Proxies || len(earlier.Shelves) > a.Resumed.Shelves) {
+// CheckReplaces says why a proxy cannot move on from an earlier atlas to one with this resumption, or returns nil.
+func (r *Resumption) CheckReplaces(earlier *Atlas) error {
+	if r.Forgot(earlier) && (len(earlier.Proxies) > r.Proxies || len(earlier.Shelves) > r.Shelves) {
 		return ErrForgotten
 	}
 	return nil

@@ -9,13 +9,13 @@ func TestAnAtlasThatWentOnReplacesNoneWithForgottenProxiesOrShelves(t *testing.T
 	changed, joined, shelved := shared.Edit(), shared.Edit(), shared.Edit()
 	joined.Proxies = append(joined.Proxies, Proxy{})
 	shelved.Shelves = append(shelved.Shelves, Shelf{})
-	if live.Forgot(shared) || !live.Forgot(changed) || live.Forgot(live.Edit()) {
+	if live.Resumed.Forgot(shared) || !live.Resumed.Forgot(changed) || live.Resumed.Forgot(live.Edit()) {
 		t.Error("it mistakes which versions were forgotten")
 	}
-	if live.CheckReplaces(shared) != nil || live.CheckReplaces(changed) != nil {
+	if live.Resumed.CheckReplaces(shared) != nil || live.Resumed.CheckReplaces(changed) != nil {
 		t.Error("a proxy that could follow is stopped")
 	}
-	if live.CheckReplaces(joined) == nil || live.CheckReplaces(shelved) == nil {
+	if live.Resumed.CheckReplaces(joined) == nil || live.Resumed.CheckReplaces(shelved) == nil {
 		t.Error("numbers may get two meanings")
 	}
 }

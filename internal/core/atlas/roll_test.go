@@ -31,18 +31,18 @@ func TestNoChangeOfProxiesDuringACutMakesASecondMajority(t *testing.T) {
 	} {
 		a := &Atlas{Version: 1}
 		grow(a, 10)
-		a.ResetRoll()
+		a.Electorate().Reset()
 		c.change(a)
 		for range 3 {
 			a = a.Edit()
-			a.AdvanceRoll(func(id object.ProxyID) Version {
+			a.Electorate().Advance(func(id object.ProxyID) Version {
 				if id <= 6 {
 					return 1
 				}
 				return a.Version - 1
 			})
 		}
-		if most := a.MostProxies(func(p *Proxy) bool { return p.ID > 6 }); most != c.most {
+		if most := a.Electorate().Most(func(p *Proxy) bool { return p.ID > 6 }); most != c.most {
 			t.Errorf("%s: the others count as most: %v", name, most)
 		}
 	}
@@ -55,7 +55,7 @@ func TestWitnessesAllowForAnyNumberOfOldDisks(t *testing.T) {
 		a.Proxies = append(a.Proxies, Proxy{ID: id + 1})
 	}
 	for answering := range object.ProxyID(12) {
-		enough := a.SureWitnesses(func(p *Proxy) bool { return p.ID <= answering }, func(p *Proxy) bool { return p.ID > 5 })
+		enough := a.Electorate().SureWitnesses(func(p *Proxy) bool { return p.ID <= answering }, func(p *Proxy) bool { return p.ID > 5 })
 		if enough != (answering == 11) {
 			t.Errorf("%d proxies are enough: %v", answering, enough)
 		}

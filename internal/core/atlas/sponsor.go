@@ -16,11 +16,6 @@ type Sponsorship struct {
 	Signature []byte
 }
 
-// HasKey reports whether a key has ever been admitted.
-func (a *Atlas) HasKey(key []byte) bool {
-	return slices.ContainsFunc(a.Proxies, func(p Proxy) bool { return bytes.Equal(p.PublicKey, key) })
-}
-
 // Follows reports whether this atlas can be a later version in the history of another.
 // A history that began again from old disks has a later term, and may have admitted other proxies.
 func (a *Atlas) Follows(earlier *Atlas) bool {

@@ -27,10 +27,10 @@ func (a editor) join(who *JoinRequest) error {
 	if err := who.formats().Check(a.Format); err != nil {
 		return err
 	}
-	if err := a.CheckReturn(who); err != nil {
+	if err := a.Roster().CheckReturn(who); err != nil {
 		return err
 	}
-	if earlier := a.ProxyNamed(who.Name); earlier != nil && !a.HasKey(who.PublicKey) {
+	if earlier := a.ProxyNamed(who.Name); earlier != nil && !a.Roster().HasKey(who.PublicKey) {
 		if err := a.checkDispensable(earlier); err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ func rollOf(sizes ...int) *Atlas {
 			a.Proxies = append(a.Proxies, Proxy{ID: object.ProxyID(len(a.Proxies) + 1), Region: RegionID(region)})
 		}
 	}
-	a.ResetRoll()
+	a.Electorate().Reset()
 	return a
 }
 
@@ -23,15 +23,15 @@ func TestNoTwoSidesAreMostAndNoRegionIsNeeded(t *testing.T) {
 		a := rollOf(sizes...)
 		for side := range 1 << len(a.Proxies) {
 			in := func(p *Proxy) bool { return side>>(p.ID-1)&1 == 1 }
-			if a.MostProxies(in) && a.MostProxies(func(p *Proxy) bool { return !in(p) }) {
+			if a.Electorate().Most(in) && a.Electorate().Most(func(p *Proxy) bool { return !in(p) }) {
 				t.Fatalf("of %v, both %b and the rest are most", sizes, side)
 			}
 		}
 		for region := range RegionID(len(sizes)) {
-			if a.MostProxies(func(p *Proxy) bool { return p.Region == region }) {
+			if a.Electorate().Most(func(p *Proxy) bool { return p.Region == region }) {
 				t.Errorf("of %v, region %d is most", sizes, region)
 			}
-			if len(sizes) >= MinRegions && !a.MostProxies(func(p *Proxy) bool { return p.Region != region }) {
+			if len(sizes) >= MinRegions && !a.Electorate().Most(func(p *Proxy) bool { return p.Region != region }) {
 				t.Errorf("of %v, region %d cannot be lost", sizes, region)
 			}
 		}
@@ -45,9 +45,9 @@ func TestRemovingTheOtherSideMakesNoMajority(t *testing.T) {
 	}
 	for range 3 {
 		a = a.Edit()
-		a.AdvanceRoll(func(object.ProxyID) Version { return a.Version - 1 })
+		a.Electorate().Advance(func(object.ProxyID) Version { return a.Version - 1 })
 	}
-	if a.MostProxies(func(*Proxy) bool { return true }) {
+	if a.Electorate().Most(func(*Proxy) bool { return true }) {
 		t.Error("half of the roll has become most")
 	}
 }
@@ -56,9 +56,9 @@ func TestRemovingTheOtherSideMakesNoMajority(t *testing.T) {
 func TestTheOnlyProxyThatIsUpSharesTheRollWithALeavingVoter(t *testing.T) {
 	a := rollOf(1, 1, 1)
 	a.Voters, a.Proxies[1].State, a.Proxies[2].State = []object.ProxyID{1, 2}, Leaving, Removed
-	for a.AdvanceRoll(func(object.ProxyID) Version { return a.Version }) {
+	for a.Electorate().Advance(func(object.ProxyID) Version { return a.Version }) {
 	}
-	if a.MostProxies(func(p *Proxy) bool { return p.ID == 1 }) || !a.MostProxies(func(p *Proxy) bool { return p.ID <= 2 }) {
+	if a.Electorate().Most(func(p *Proxy) bool { return p.ID == 1 }) || !a.Electorate().Most(func(p *Proxy) bool { return p.ID <= 2 }) {
 		t.Errorf("the roll is %+v", a.Roll)
 	}
 }

@@ -30,7 +30,7 @@ func surveyLoss(p *plan, lost []object.ShelfID) (sources []atlas.Source, missing
 		frozen := false
 		for _, member := range p.next.Members(id) {
 			switch has, told := p.news.survivor(member, id); {
-			case !p.next.Awaits(s, member):
+			case !p.next.Losses().Awaits(s, member):
 			case !told && !slices.Contains(missing.Proxies, member):
 				missing.Proxies = append(missing.Proxies, member)
 			case has.Index > 0:
@@ -46,7 +46,7 @@ func surveyLoss(p *plan, lost []object.ShelfID) (sources []atlas.Source, missing
 		sources = append(sources, best)
 	}
 	epoch := p.next.NextEpoch()
-	for _, id := range p.next.LiveShelves() {
+	for _, id := range p.next.Losses().LiveShelves() {
 		if epoch == 0 || !p.news.led(id) || p.news.shelf(id).Fenced != epoch {
 			missing.Shelves = append(missing.Shelves, id)
 		}
@@ -69,5 +69,5 @@ func mostKnowLoss(p *plan, id object.ShelfID) bool {
 	if view := p.news.env.View; view.IsLost(id) {
 		news.lostIn = cmp.Or(news.lostIn, view.Version)
 	}
-	return news.lostIn != 0 && p.next.MostProxies(func(proxy *atlas.Proxy) bool { return p.news.proxy(proxy.ID).saved >= news.lostIn })
+	return news.lostIn != 0 && p.next.Electorate().Most(func(proxy *atlas.Proxy) bool { return p.news.proxy(proxy.ID).saved >= news.lostIn })
 }

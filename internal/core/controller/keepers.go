@@ -52,7 +52,7 @@ func chooseKeepers(a *atlas.Atlas, ca *atlas.Authority) (chosen []object.ProxyID
 }
 
 func appointKeepers(a *atlas.Atlas, ca *atlas.Authority, chosen []object.ProxyID) {
-	if a.KeyLost(ca) {
+	if ca.KeyLost(a.Roster()) {
 		return
 	}
 	for _, id := range chosen {
@@ -65,10 +65,10 @@ func appointKeepers(a *atlas.Atlas, ca *atlas.Authority, chosen []object.ProxyID
 // dismissKeepers spares those that have the key and are silent. They could not erase it anyway,
 // and may turn out to have the last copy.
 func dismissKeepers(a *atlas.Atlas, ca *atlas.Authority, chosen []object.ProxyID) {
-	lacking := leftOut(slices.Clone(chosen), a.Keeping(ca, atlas.Down))
+	lacking := leftOut(slices.Clone(chosen), ca.Keeping(a.Roster(), atlas.Down))
 	awaited := func(name string) bool {
 		proxy := a.ProxyNamed(name)
-		return proxy != nil && proxy.State == atlas.Absent && !slices.Contains(a.Keeping(ca, atlas.Absent), proxy.ID)
+		return proxy != nil && proxy.State == atlas.Absent && !slices.Contains(ca.Keeping(a.Roster(), atlas.Absent), proxy.ID)
 	}
 	replaced := len(lacking) == 0 && !slices.ContainsFunc(a.KeeperNames, awaited) &&
 		slices.ContainsFunc(chosen, func(id object.ProxyID) bool { return a.Proxy(id).State == atlas.Up })
@@ -86,7 +86,7 @@ func dismissKeepers(a *atlas.Atlas, ca *atlas.Authority, chosen []object.ProxyID
 // While no proxy that stays has the key, only an operator can end that wait.
 func handsOverKey(p *plan, proxy *atlas.Proxy) bool {
 	lastCopy := func(ca atlas.Authority) bool {
-		return len(p.next.Keeping(&ca, atlas.Absent)) == 0 && slices.Contains(p.next.Keeping(&ca, atlas.Leaving), proxy.ID)
+		return len(ca.Keeping(p.next.Roster(), atlas.Absent)) == 0 && slices.Contains(ca.Keeping(p.next.Roster(), atlas.Leaving), proxy.ID)
 	}
 	if slices.ContainsFunc(p.next.Authorities, lastCopy) {
 		return true

@@ -37,7 +37,7 @@ func (f *fixture) obey(id object.ProxyID) {
 		case k.State == atlas.Dismissed:
 		case len(ca.Certificate) == 0:
 			report.Certificate = fmt.Append(nil, "made by ", id)
-		case len(a.Keeping(&ca, atlas.Leaving)) > 0:
+		case len(ca.Keeping(a.Roster(), atlas.Leaving)) > 0:
 			report.Certificate = ca.Certificate
 		}
 		_ = f.change(atlas.AuthorityChange{Report: report})
@@ -145,7 +145,7 @@ func TestTheLastCopyOfAKeyDoesNotLeave(t *testing.T) {
 				return f.agree(func(p *plan) { updateProxy(p, p.next.Proxy(2)) })
 			}
 			wait()
-			if a := wait(); a.KeyLost(&a.Authorities[0]) {
+			if a := wait(); a.Authorities[0].KeyLost(a.Roster()) {
 				t.Fatal("the key has left before its successor could fetch it")
 			}
 			f.settleKeepers()
@@ -199,7 +199,7 @@ func TestNoChangeOfKeepersLosesTheKey(t *testing.T) {
 			default:
 				f.obey(p.ID)
 			}
-			if a = f.machine.Atlas; slices.ContainsFunc(a.Authorities, func(ca atlas.Authority) bool { return a.KeyLost(&ca) }) {
+			if a = f.machine.Atlas; slices.ContainsFunc(a.Authorities, func(ca atlas.Authority) bool { return ca.KeyLost(a.Roster()) }) {
 				t.Fatalf("seed %d lost a key: %v", seed, a.Authorities)
 			}
 		}

@@ -8,11 +8,13 @@ import (
 
 // outnumbered reports whether most of the roll are silent. No replica moves then. They may recover the atlas, and by
 // their copy of it still count on the voters that a plan from here would replace.
-func outnumbered(p *plan) bool { return p.next.NeedsMost() && !p.next.MostProxies(p.news.answers) }
+func outnumbered(p *plan) bool {
+	return p.next.Electorate().NeedsMost() && !p.next.Electorate().Most(p.news.answers)
+}
 
 // rollSpares reports whether most of the roll answer without a proxy. A removal by fewer could leave no majority anywhere, for good.
 func rollSpares(p *plan, proxy *atlas.Proxy) bool {
-	return !p.next.NeedsMost() || p.next.MostProxies(func(other *atlas.Proxy) bool {
+	return !p.next.Electorate().NeedsMost() || p.next.Electorate().Most(func(other *atlas.Proxy) bool {
 		return other.ID != proxy.ID && p.news.answers(other) && p.news.proxy(other.ID).atlas != 0
 	})
 }

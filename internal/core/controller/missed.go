@@ -67,7 +67,7 @@ func (n *news) missed(a *atlas.Atlas) (ids []object.ProxyID) {
 
 // mostHeardSince keeps a controller that has just been cut off with a minority from acting before it knows that it is outnumbered.
 func (n *news) mostHeardSince(a *atlas.Atlas, since time.Duration) bool {
-	return a.MostProxies(func(p *atlas.Proxy) bool { return n.proxy(p.ID).heard > since })
+	return a.Electorate().Most(func(p *atlas.Proxy) bool { return n.proxy(p.ID).heard > since })
 }
 
 // misses reports whether a voter is missed, by its group's leader too, and that has a quorum which can take in another.

@@ -21,7 +21,7 @@ func irreplaceable(p *plan, successor *atlas.Shelf) []object.ProxyID {
 func mustBeMerged(p *plan, successor *atlas.Shelf) bool {
 	gone := irreplaceable(p, successor)
 	awaited := func(source atlas.Source) bool {
-		return slices.Contains(gone, source.Survivor) && p.next.Awaits(p.next.Shelf(source.Shelf), source.Survivor)
+		return slices.Contains(gone, source.Survivor) && p.next.Losses().Awaits(p.next.Shelf(source.Shelf), source.Survivor)
 	}
 	return len(gone) > 0 && p.news.led(successor.ID) && !slices.ContainsFunc(successor.Inputs.Sources, awaited) &&
 		len(betterLogs(p, successor, successor.Inputs.Sources)) > 0
@@ -32,7 +32,7 @@ func unmatched(p *plan, sources []atlas.Source) (survivors []object.ProxyID) {
 	for _, source := range sources {
 		asGood := func(id object.ProxyID) bool {
 			has, _ := p.news.survivor(id, source.Shelf)
-			return p.news.answers(p.next.Proxy(id)) && p.next.Awaits(p.next.Shelf(source.Shelf), id) && !source.Outranks(has)
+			return p.news.answers(p.next.Proxy(id)) && p.next.Losses().Awaits(p.next.Shelf(source.Shelf), id) && !source.Outranks(has)
 		}
 		if source.Survivor != 0 && !slices.ContainsFunc(p.next.Members(source.Shelf), asGood) {
 			survivors = append(survivors, source.Survivor)
@@ -50,7 +50,7 @@ func betterLogs(p *plan, successor *atlas.Shelf, sources []atlas.Source) (proxie
 		for _, id := range p.next.Members(source.Shelf) {
 			has, told := p.news.survivor(id, source.Shelf)
 			listed := successor.WaitingOn != nil && slices.Contains(successor.WaitingOn.BetterLogs, id)
-			if p.next.Awaits(p.next.Shelf(source.Shelf), id) && (has.Outranks(source) || !told && (listed || passedOver)) {
+			if p.next.Losses().Awaits(p.next.Shelf(source.Shelf), id) && (has.Outranks(source) || !told && (listed || passedOver)) {
 				proxies = append(proxies, id)
 			}
 		}

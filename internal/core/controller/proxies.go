@@ -54,7 +54,7 @@ func noteSilence(p *plan, proxy *atlas.Proxy) {
 }
 
 func advanceRoll(p *plan) {
-	if p.next.AdvanceRoll(func(id object.ProxyID) atlas.Version { return p.news.proxy(id).saved }) {
+	if p.next.Electorate().Advance(func(id object.ProxyID) atlas.Version { return p.news.proxy(id).saved }) {
 		p.amended = true
 	}
 }

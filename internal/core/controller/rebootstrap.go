@@ -28,7 +28,7 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID, generati
 		// A version that is lost may have opened it, and a shelf that is being created is
 		// discarded as empty if its voters are slow to turn up.
 		switch s := &next.Shelves[i]; {
-		case next.Hidden(s):
+		case next.Losses().Hidden(s):
 			doubtSuccessor(next, s, stopped)
 		case s.State == atlas.Creating && mayHaveOpened(s, agreed, stopped):
 			s.State = atlas.Open
@@ -52,7 +52,7 @@ func Rebootstrap(agreed, newest *atlas.Atlas, stopped []object.ProxyID, generati
 	if len(next.Voters) == 0 || len(layout.in(next.Proxy(next.Voters[0]).Region, next.Voters)) == len(next.Voters) {
 		return nil, errors.New("the atlas needs proxies in at least two regions")
 	}
-	next.ResetRoll()
+	next.Electorate().Reset()
 	return next, nil
 }
 

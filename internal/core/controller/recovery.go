@@ -31,7 +31,7 @@ func (p recoveryPlanner) recover() {
 		for _, id := range append(successor.Inputs.Lost(), successor.ID) {
 			p.next.Shelf(id).AssumedStopped = true // their fence has held, and the successor has never served
 		}
-		p.next.DeclareLost(successor)
+		p.next.Losses().Declare(successor)
 		p.rearranged = true
 		p.recover()
 		return
@@ -54,7 +54,7 @@ func (p recoveryPlanner) recover() {
 	case successor == nil:
 	case successor.Inputs == nil:
 		p.awaitFence(successor, lost)
-	case p.awaitPlan(successor) && !p.next.AwaitsApproval(successor):
+	case p.awaitPlan(successor) && !p.next.Losses().AwaitsApproval(successor):
 		p.publish(successor)
 		p.recover() // the shelves that were lost after the inputs were fixed
 	}
@@ -65,7 +65,7 @@ func (p recoveryPlanner) lostShelves() (lost []object.ShelfID) {
 	for i := range p.next.Shelves {
 		s := &p.next.Shelves[i]
 		if !s.Ended() && p.news.led(s.ID) && p.news.shelf(s.ID).FenceBlocked {
-			p.next.DeclareLost(s)
+			p.next.Losses().Declare(s)
 			p.rearranged = true
 		}
 		p.dropOldKeys(s)
@@ -74,7 +74,7 @@ func (p recoveryPlanner) lostShelves() (lost []object.ShelfID) {
 		}
 		lost = append(lost, s.ID)
 		set(p.plan, &s.LossUnheard, s.LossUnheard && !mostKnowLoss(p.plan, s.ID))
-		if p.next.NoteReturns(s) {
+		if p.next.Losses().NoteReturns(s) {
 			p.rearranged = true
 		}
 	}
@@ -83,7 +83,7 @@ func (p recoveryPlanner) lostShelves() (lost []object.ShelfID) {
 
 func (p recoveryPlanner) hiddenSuccessor() *atlas.Shelf {
 	for i := range p.next.Shelves {
-		if s := &p.next.Shelves[i]; p.next.Hidden(s) {
+		if s := &p.next.Shelves[i]; p.next.Losses().Hidden(s) {
 			return s
 		}
 	}
@@ -97,7 +97,7 @@ func (p recoveryPlanner) outdated(successor *atlas.Shelf) bool {
 		return false
 	}
 	givenUp := func(source atlas.Source) bool {
-		return source.Survivor != 0 && !p.next.Awaits(p.next.Shelf(source.Shelf), source.Survivor)
+		return source.Survivor != 0 && !p.next.Losses().Awaits(p.next.Shelf(source.Shelf), source.Survivor)
 	}
 	unreadable := p.news.shelf(successor.ID).Spoiled || slices.ContainsFunc(successor.Inputs.Sources, givenUp)
 	return len(betterLogs(p.plan, successor, successor.Inputs.Sources)) > 0 || successor.Recovery == nil && unreadable
@@ -121,7 +121,7 @@ func (p recoveryPlanner) createSuccessor(lost []object.ShelfID) object.ShelfID {
 func (p recoveryPlanner) awaitFence(successor *atlas.Shelf, lost []object.ShelfID) {
 	sources, missing := surveyLoss(p.plan, lost)
 	if p.fence.holds(p.plan, missing) && missing.OrNil() == nil {
-		successor.Inputs = p.next.NewInputs(sources, min(p.reached, p.past))
+		successor.Inputs = atlas.NewInputs(p.next, sources, min(p.reached, p.past))
 		p.rearranged = true
 	}
 	if p.now-p.news.shelf(successor.ID).since > atlas.WaitingOnAfter || successor.Inputs != nil {
@@ -189,7 +189,7 @@ func (p recoveryPlanner) dropOldKeys(s *atlas.Shelf) {
 // its voters that has stopped may have served it then. It may as well have only half its plan. So it is recovered in its turn.
 func doubtSuccessor(next *atlas.Atlas, s *atlas.Shelf, stopped []object.ProxyID) {
 	if slices.ContainsFunc(next.Members(s.ID), func(id object.ProxyID) bool { return slices.Contains(stopped, id) }) {
-		next.DeclareLost(s)
+		next.Losses().Declare(s)
 		s.AssumedStopped = true // the operator has said so of all that did not answer
 	}
 }

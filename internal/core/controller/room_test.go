@@ -106,7 +106,7 @@ func TestAShelfGetsNoSuccessorThatMayLackRoom(t *testing.T) {
 func TestARecoveryPrefersProxiesWithRoomButWaitsForNone(t *testing.T) {
 	for _, size := range []int{0, heavy, 2 * large} {
 		f, smallest := withOneSmallProxy(size)
-		f.machine.Atlas.DeclareLost(f.machine.Atlas.Shelf(1))
+		f.machine.Atlas.Losses().Declare(f.machine.Atlas.Shelf(1))
 		f.machine.Atlas.Shelf(1).Home = smallest
 		a := f.agree(func(p *plan) {
 			p.room = newRoom(p)
@@ -147,7 +147,7 @@ func TestNoOtherShelfTakesTheRoomThatAHomeNeeds(t *testing.T) {
 
 func TestWhatASuccessorHasRevivedIsCountedOnce(t *testing.T) {
 	f, _ := withOneSmallProxy(heavy)
-	f.machine.Atlas.DeclareLost(f.machine.Atlas.Shelf(1))
+	f.machine.Atlas.Losses().Declare(f.machine.Atlas.Shelf(1))
 	nameSuccessor := func() *atlas.Shelf {
 		a := f.agree(func(p *plan) { recoveryPlanner{p, newLayout(p.next), &lossFence{}}.recover() })
 		return a.Shelf(a.Shelf(1).Successor)
@@ -166,7 +166,7 @@ func TestWhatASuccessorHasRevivedIsCountedOnce(t *testing.T) {
 	expect("while it waits with a part of the plan", heavy)
 	news.Bytes, news.WaitingOn = heavy, nil
 	expect("once it has revived all", heavy)
-	f.machine.Atlas.DeclareLost(successor)
+	f.machine.Atlas.Losses().Declare(successor)
 	successor = nameSuccessor()
 	expect("once that successor is lost too", heavy)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Backing tells the atlas's leader whether most of the roll are in touch with it. If not, they may recover
-// the atlas without its voters, so it must vouch for nothing: see atlas/votes.go.
+// the atlas without its voters, so it must vouch for nothing: see atlas.Electorate.
 //
 // A recovery begins with atlasPollTime in which those that it gives up are silent. That is as long as
 // the backing and the last lease that it allows last together.
@@ -35,10 +35,10 @@ func (b *Backing) Hear(from object.ProxyID) {
 func (b *Backing) Holds() bool {
 	const recount = 50 * time.Millisecond
 	now, view := b.env.Now, b.env.View
-	if !view.NeedsMost() || now < b.until {
+	if !view.Electorate().NeedsMost() || now < b.until {
 		return true
 	}
-	most := view.MostProxies(func(p *atlas.Proxy) bool {
+	most := view.Electorate().Most(func(p *atlas.Proxy) bool {
 		return p.ID == b.env.Self || int(p.ID) < len(b.heardAt) && now+recount-b.heardAt[p.ID] < controller.AtlasLease
 	})
 	if most {

@@ -192,7 +192,7 @@ func (c *CatchUp) match(shown shownAtlas) bool {
 		}
 		return c.matched[p.ID].unsure
 	}
-	if shown.asked > c.env.MostAgreed && c.env.View.SureWitnesses(agrees, unsure) {
+	if shown.asked > c.env.MostAgreed && c.env.View.Electorate().SureWitnesses(agrees, unsure) {
 		c.mostAgreed(shown.asked)
 		c.polls.answer()
 	}

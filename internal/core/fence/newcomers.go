@@ -39,7 +39,7 @@ type newcomers struct {
 
 // Meet reports that a newcomer has dialed this proxy.
 func (c *CatchUp) Meet(who Newcomer) {
-	if w, view := &c.newcomers, c.env.View; w.heard == nil && !view.HasKey(who.Key) {
+	if w, view := &c.newcomers, c.env.View; w.heard == nil && !view.Roster().HasKey(who.Key) {
 		w.heard, w.heardAt, w.generation = &who, w.env.Now, view.Version.Generation()
 	}
 }
@@ -53,7 +53,7 @@ func (c *CatchUp) AwaitsNewcomers(since time.Duration) bool {
 func (w *newcomers) review(ledAt time.Duration) {
 	switch view := w.env.View; {
 	case w.heard == nil:
-	case view.HasKey(w.heard.Key) || view.Version.Generation() > w.generation:
+	case view.Roster().HasKey(w.heard.Key) || view.Version.Generation() > w.generation:
 		w.heard, w.forgotten = nil, false
 	case !w.forgotten && (ledAt > w.heardAt || ledAt == 0 && w.env.Now-w.heardAt > newcomerPatience):
 		w.forgotten = true

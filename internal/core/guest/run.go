@@ -182,7 +182,7 @@ func (r *runner) begin(parties []arrival) {
 // open reports whether the shelf can take any guest's writes without a further look.
 func (r *runner) open() bool {
 	l, view := r.leader, r.env.View
-	return !l.Draft.Sealed && l.Pressure() <= budget.High && !l.FeedsFull && !view.Restoring() && !view.IsLost(l.ID())
+	return !l.Draft.Sealed && l.Pressure() <= budget.High && !l.FeedsFull && !view.Restore.UnderWay() && !view.IsLost(l.ID())
 }
 
 // add puts a guest into the batch, and reports whether it could. The time is that which its party has had checked, if any.

@@ -56,7 +56,7 @@ func (c *confirmer) review(done func(Runs)) {
 	}
 	job := &confirmation{runs: Runs{}, reviews: true, endsAt: c.env.Now + reviewTime}
 	job.done = func([]string) { done(job.runs) }
-	for p := range c.env.View.Fleet {
+	for p := range c.env.View.Roster().Fleet {
 		job.awaited = append(job.awaited, p)
 	}
 	c.begin(job)

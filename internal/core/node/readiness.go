@@ -52,7 +52,7 @@ func (r readiness) vet(keys ...object.Key) *object.Outcome {
 	if why := r.obstacle(); why != "" {
 		return refusal(object.Unavailable, "%s", why)
 	}
-	if r.view.Restoring() {
+	if r.view.Restore.UnderWay() {
 		return refusal(object.Unavailable, "a restore is under way; if it was interrupted, run the same `fletch restore` again")
 	}
 	for _, key := range keys {

@@ -22,7 +22,7 @@ func checkToken(hash []byte, newest *atlas.Atlas, answered, unsure []object.Prox
 		return err
 	}
 	answers := func(p *atlas.Proxy) bool { return slices.Contains(answered, p.ID) }
-	if !newest.SureWitnesses(answers, func(p *atlas.Proxy) bool { return slices.Contains(unsure, p.ID) }) {
+	if !newest.Electorate().SureWitnesses(answers, func(p *atlas.Proxy) bool { return slices.Contains(unsure, p.ID) }) {
 		return errTooFewForToken
 	}
 	return nil

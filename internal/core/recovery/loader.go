@@ -121,7 +121,7 @@ func (l *Loader) load(part *shelf.Revival) {
 // LogPart logs the keys of a part that has committed, because the atlas lists only so many, and not for ever.
 // Every replica calls it, since the leader may fail just then. A part that is replayed after the recovery has been logged before.
 func LogPart(e *env.Env, successor object.ShelfID, part *shelf.Revival) {
-	if r := &part.Report; r.Revived.Count+r.Absent.Count+r.Lost.Count+r.Buckets > 0 && e.View.IsRecovering(successor) {
+	if r := &part.Report; r.Revived.Count+r.Absent.Count+r.Lost.Count+r.Buckets > 0 && e.View.Losses().IsSuccessor(successor) {
 		e.Log.Warn("recovered", "successor", successor, "revived", r.Revived.Keys, "absent", r.Absent.Keys, "lost", r.Lost.Keys, "buckets", r.Buckets)
 	}
 }

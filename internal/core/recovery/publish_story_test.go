@@ -88,7 +88,7 @@ func (l *loss) until(what string, holds func() bool) {
 
 func (l *loss) awaitPlan() object.ShelfID {
 	l.T.Helper()
-	l.until("a plan", func() bool { return l.Atlas().AwaitsApproval(l.successor()) })
+	l.until("a plan", func() bool { return l.Atlas().Losses().AwaitsApproval(l.successor()) })
 	return l.successor().ID
 }
 
@@ -229,7 +229,7 @@ func TestAWorseSurvivorLeavesAWholePlanAlone(t *testing.T) {
 			t.Fatal("one successor after another is discarded")
 		}
 		s := l.successor()
-		return l.Atlas().AwaitsApproval(s) && s.Inputs.Source(l.lost).Survivor == best.ID()
+		return l.Atlas().Losses().AwaitsApproval(s) && s.Inputs.Source(l.lost).Survivor == best.ID()
 	})
 	plan := l.successor().ID
 	best.Kill()

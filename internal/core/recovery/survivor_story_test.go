@@ -93,7 +93,7 @@ func TestAVoterThatReturnsDuringARecoveryIsASurvivor(t *testing.T) {
 	s.Advance(10 * time.Second)
 	late.Crash()
 	s.Advance(time.Minute)
-	if a := s.Atlas(); !a.Shelf(s.lost).Recovering() || !a.Awaits(a.Shelf(s.lost), late.ID()) {
+	if a := s.Atlas(); !a.Shelf(s.lost).Recovering() || !a.Losses().Awaits(a.Shelf(s.lost), late.ID()) {
 		t.Errorf("%s is not awaited: %+v", late.Name, a.Shelf(s.lost))
 	}
 }

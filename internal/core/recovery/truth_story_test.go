@@ -58,10 +58,10 @@ func TestARetiringShelfRemembersAnHeirThatWasLost(t *testing.T) {
 	l.lost = l.Atlas().Shelf(giver).Successor
 	story.Intercept(l.Stage, func(sent story.Sent[*replica.Message]) bool { return object.ShelfID(sent.Message.Group) == l.lost })
 	l.until("another heir", func() bool { return l.Atlas().Shelf(giver).Successor != l.lost })
-	if got := l.Atlas().Predecessors(l.lost); !slices.Equal(got, []object.ShelfID{giver}) {
+	if got := l.Atlas().Losses().Predecessors(l.lost); !slices.Equal(got, []object.ShelfID{giver}) {
 		t.Errorf("shelf %d has the objects of shelf %d, and is said to have inherited from %v", l.lost, giver, got)
 	}
-	if got := l.Atlas().Predecessors(l.Shelf(far)); len(got) > 0 {
+	if got := l.Atlas().Losses().Predecessors(l.Shelf(far)); len(got) > 0 {
 		t.Errorf("a bystander is said to have inherited from %v", got)
 	}
 }

@@ -55,7 +55,7 @@ func (w *Witness) Awaited(id replica.GroupID) (ids []object.ProxyID) {
 	reportedIn := w.of(object.ShelfID(id)).Atlas
 	led := w.catchUp.LedAt() != 0
 	for _, p := range w.unheardSince(wanted.since) {
-		if excused := led && p.SilentIn != 0 && p.SilentIn <= reportedIn || w.env.View.Unborn(p); !excused || w.env.Now-wanted.since < excusedGrace {
+		if excused := led && p.SilentIn != 0 && p.SilentIn <= reportedIn || w.env.View.Electorate().Unborn(p); !excused || w.env.Now-wanted.since < excusedGrace {
 			ids = append(ids, p.ID)
 		}
 	}

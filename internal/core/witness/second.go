@@ -69,7 +69,7 @@ type heldNews struct {
 
 // reliableWitness reports whether a proxy is outside a shelf, and every inquiry waits for it.
 func reliableWitness(view *atlas.View, p *atlas.Proxy, members []object.ProxyID) bool {
-	return p.SilentIn == 0 && !slices.Contains(members, p.ID) && !view.Unborn(p)
+	return p.SilentIn == 0 && !slices.Contains(members, p.ID) && !view.Electorate().Unborn(p)
 }
 
 // want has a mark saved by such a witness, and reports whether news of its commit must wait for that.

@@ -15,7 +15,7 @@ func (s *Server) addAuthorityMetrics(factory promauto.Factory) {
 	}
 	gauge("fletch_authority_keepers", "Proxies that are up and have the certificate authority's key.", func() float64 {
 		a := s.backend.Atlas()
-		return float64(len(a.Keeping(&a.Authorities[0], atlas.Up)))
+		return float64(len(a.Authorities[0].Keeping(a.Roster(), atlas.Up)))
 	})
 	gauge("fletch_authority_rotation_seconds", "How long the rotation of the certificate authority has been under way, or 0.", func() float64 {
 		if next := s.backend.Atlas().NextAuthority(); next != nil {

@@ -7,7 +7,7 @@ import (
 
 // inMinority reports whether the proxies that answer are not most of the roll, and so may do nothing.
 func (s *Survey) inMinority() bool {
-	return s.atlas.NeedsMost() && !s.atlas.MostProxies(func(p *atlas.Proxy) bool {
+	return s.atlas.Electorate().NeedsMost() && !s.atlas.Electorate().Most(func(p *atlas.Proxy) bool {
 		answered, asked := s.Answered(p.ID)
 		return answered || !asked
 	})

@@ -156,7 +156,7 @@ func ServeJoin(ctx context.Context, conn *tls.Conn, a *atlas.Atlas, complete boo
 	}
 	key := conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo
 	who := &atlas.JoinRequest{Name: p.Name, Region: p.Region, Addr: p.Addr, URL: p.URL, PublicKey: key, Formats: p.Formats, Outlived: p.Outlived}
-	if err := a.CheckReturn(who); err != nil {
+	if err := a.Roster().CheckReturn(who); err != nil {
 		return respond(conn, joinResponse{Error: err.Error(), Final: complete})
 	}
 	next, err := admit(ctx, atlas.Command{Join: who, By: Hash(p.Token)}, a.Version)

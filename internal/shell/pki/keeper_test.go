@@ -197,7 +197,7 @@ func TestClientsSeeTheNextAuthorityOnlyOnceTheRotationIsFinished(t *testing.T) {
 	w.work()
 	next := w.atlas.NextAuthority()
 	both, fresh := TrustFile(w.atlas), PEM(next.Certificate)
-	if len(w.atlas.Keeping(next, atlas.Up)) != 2 || !second.trustedBy(old, "shop.example") {
+	if len(next.Keeping(w.atlas.Roster(), atlas.Up)) != 2 || !second.trustedBy(old, "shop.example") {
 		t.Fatalf("the keepers are %v, or the old authority is no longer shown", next.Keepers)
 	}
 

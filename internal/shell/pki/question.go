@@ -82,7 +82,7 @@ func askKeepers(ctx context.Context, cluster Cluster, a *atlas.Atlas, self objec
 
 // inOrderOfAsking puts the keepers that are up first, and otherwise spreads the work.
 func inOrderOfAsking(a *atlas.Atlas, ca *atlas.Authority, self object.ProxyID) []object.ProxyID {
-	keepers := slices.DeleteFunc(a.Keeping(ca, atlas.Leaving), func(id object.ProxyID) bool { return id == self })
+	keepers := slices.DeleteFunc(ca.Keeping(a.Roster(), atlas.Leaving), func(id object.ProxyID) bool { return id == self })
 	rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 	slices.SortStableFunc(keepers, func(x, y object.ProxyID) int { return cmp.Compare(a.Proxy(x).State, a.Proxy(y).State) })
 	return keepers

@@ -102,7 +102,7 @@ func lineageIn(state tls.ConnectionState) (lineage Lineage) {
 
 // unknownKey is the key of the other end of a finished handshake, or nil if an atlas has it.
 func unknownKey(a *atlas.Atlas, state tls.ConnectionState) []byte {
-	if !state.HandshakeComplete || len(state.PeerCertificates) == 0 || a.HasKey(state.PeerCertificates[0].RawSubjectPublicKeyInfo) {
+	if !state.HandshakeComplete || len(state.PeerCertificates) == 0 || a.Roster().HasKey(state.PeerCertificates[0].RawSubjectPublicKeyInfo) {
 		return nil
 	}
 	return state.PeerCertificates[0].RawSubjectPublicKeyInfo
@@ -110,7 +110,7 @@ func unknownKey(a *atlas.Atlas, state tls.ConnectionState) []byte {
 
 // latestKnown finds the first step whose key an atlas has, or returns -1.
 func (l Lineage) latestKnown(a *atlas.Atlas) int {
-	return slices.IndexFunc(l, func(step ancestor) bool { return a.HasKey(step.Key) })
+	return slices.IndexFunc(l, func(step ancestor) bool { return a.Roster().HasKey(step.Key) })
 }
 
 // Sponsored reports whether the other end of a finished handshake proves there that it joined, though an atlas lacks its key.

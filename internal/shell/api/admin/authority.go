@@ -85,7 +85,7 @@ func describeAuthorities(a *atlas.Atlas) client.Authorities {
 }
 
 func describeAuthority(a *atlas.Atlas, ca *atlas.Authority) client.Authority {
-	described := client.Authority{ID: uint64(ca.Began), Keepers: []client.Keeper{}, KeyLost: a.KeyLost(ca)}
+	described := client.Authority{ID: uint64(ca.Began), Keepers: []client.Keeper{}, KeyLost: ca.KeyLost(a.Roster())}
 	if len(ca.Certificate) > 0 {
 		described.Certificate = string(pki.PEM(ca.Certificate))
 		described.Fingerprint = pki.Fingerprint(ca.Certificate)

@@ -103,7 +103,7 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 	}
 	r.Unfenced = describeShelfIDs(waitingOn.Unfenced)
 	r.BetterLogs = n.proxies(waitingOn.BetterLogs)
-	r.AwaitsApproval = successor != nil && n.AwaitsApproval(successor)
+	r.AwaitsApproval = successor != nil && n.Losses().AwaitsApproval(successor)
 	if r.Done || r.AwaitsApproval {
 		r.Horizon = time.UnixMilli(int64(found.Horizon)).UTC()
 	}
@@ -112,7 +112,7 @@ func describeRecovery(n namer, lost *atlas.Shelf) client.Recovery {
 			continue
 		}
 		r.Incomplete = r.Incomplete || s.LostItsReport()
-		shelf := client.LostShelf{ID: uint32(s.ID), InheritedFrom: describeShelfIDs(n.Predecessors(s.ID))}
+		shelf := client.LostShelf{ID: uint32(s.ID), InheritedFrom: describeShelfIDs(n.Losses().Predecessors(s.ID))}
 		if i := slices.IndexFunc(found.Sources, func(source atlas.Source) bool { return source.Shelf == s.ID }); i >= 0 {
 			shelf.Survivor, shelf.Term, shelf.Index = n.proxy(found.Sources[i].Survivor), found.Sources[i].Term, found.Sources[i].Index
 		}

@@ -173,7 +173,7 @@ func describe(a *atlas.Atlas, self object.ProxyID, parents map[object.ProxyID]ob
 		v.reports[report.ID] = report
 	}
 	status := client.Status{
-		ClusterID: a.ClusterID(), Proxy: v.proxy(self), AtlasVersion: uint64(a.Version), Placement: "adaptive",
+		ClusterID: a.Roster().ClusterID(), Proxy: v.proxy(self), AtlasVersion: uint64(a.Version), Placement: "adaptive",
 		Complete: v.complete, Settled: cluster.Settled, AtlasLeader: v.proxy(cluster.Leader), AtlasVoters: v.lives(a.Voters),
 		Proxies: v.describeProxies(parents, cluster), Regions: v.describeRegions(), Shelves: v.describeShelves(),
 		Hot: v.describeHot(cluster), Moves: v.describeMoves(cluster), Modules: []client.Module{}, Restore: describeRestore(a),
