@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// changesKind is the event that has patches to the last states of some keys. docs/watching.md has its format.
+// changesKind is the event that has patches to the last states of some keys. openapi.yaml has its format.
 const changesKind EventKind = "changes"
 
 // plainKeys is the most that are named one by one, which keeps a short URL easy to read. More are put in groups.

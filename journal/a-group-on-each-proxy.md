@@ -34,3 +34,14 @@ A shelf now outlives its proxy, and the next to join adopts it ([rolling-deploys
 
 ## What would change our mind
 A workload in which most operations join busy objects at random. Gathering then ends on a few proxies, and two-phase commit would at least spread the work.
+
+## Where Fletch departs from Quiver
+From Quiver (Reiter and Samar, 2008) come the tree of proxies, objects that migrate to their users, and pointers that reverse behind them.
+
+| Quiver | Fletch | Why |
+|---|---|---|
+| A lost proxy's parent revives the last copy that it saw | the shelf's replicas elect a new holder | no finished update may vanish |
+| The tree carries the objects and orders the operations | logs and parcels do | the tree can heal without agreement, and parcels can skip it |
+| Every update pulls its objects | an operation visits a busy object | a hot object would spend its life in transit |
+| Objects are gathered one at a time | all at once | the wait is that of the farthest, and not the sum |
+| Strict serializability makes reads dearer | every read pays a round trip to a quorum | reads are never stale |

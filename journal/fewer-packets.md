@@ -42,7 +42,7 @@ checkouts is made of remote ones.
 **A move within a region is told only to the hub,** five times a second. It had gone on to the taker, which knew. The hub's broadcasts and the
 shelves' loads now wait for another packet.
 
-**A service can [go straight to holders](../docs/operations.md#going-straight-to-holders).** This is not the contract's traffic: each of thirty million
+**A service can [go straight to holders](../docs/clients.md#going-straight-to-holders).** This is not the contract's traffic: each of thirty million
 shoppers has a usual proxy and too few requests to learn from. So it is an option, in the lab too.
 - A key's place cannot be computed, and most keys are too cold to remember. But an event's objects stay together, so a client guesses by folders,
   and stops believing one whose keys disagree, such as `cart/`. That took away 86% of the reads and answers that crossed.

@@ -18,6 +18,18 @@ Three of the rules each come from a case in which the plain idea fails on paper:
 
 The probe first took a token. But any request with a token that is no operation waits for a proof from the atlas's voters, and two tests rightly refused an exception. Without a token it needs no preflight either.
 
+## The finer rules
+The manual leaves these out. The times are for the default of `HedgeAfter`.
+
+- A far proxy gets two of its round trips before the probe, and four for it. A probe that is answered is repeated each second.
+- A proxy that the client has never heard from is not probed. It counts as silent after 3 s, unless another shows the cluster to be busy.
+- A proxy that answers nothing but probes ceases to count among the three that may wait, after two fifths of the timeout.
+- For an admin's command, a step of a restore or a read of a feed, the proxy is probed after 2 s, and all others if it has not answered in 1 s more. A second later, one that has answered gets a copy.
+- With `?id=` and an operation ID, a probe tells how much of that body has arrived. Behind a balancer it may reach another proxy, and nginx passes no body on until it has all of it.
+- A watch's request stays open for 9 s or a little longer, so it keeps its place at a proxy that admits a crowd. The client takes the stream that begins first.
+- When a stream breaks, the client waits up to half a second, at random, before it opens the next. Operations do not wait, and so go ahead of a dead proxy's watchers.
+- Before it makes an ID, a client asks a proxy for the time if its own clock has been set by over 10 s, or if its correction is over 10 s and more than 2 s old.
+
 ## Measured
 `clients/scenarios.json`, with TLS and a real proxy behind a relay, one run each on a busy machine. Seconds until the answer:
 

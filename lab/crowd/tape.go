@@ -89,7 +89,7 @@ func (v *view) see(block int, version uint64, value []byte, at time.Time) error 
 	return nil
 }
 
-// play shows a view what a tape has. It follows docs/watching.md, and shares no code with the clients.
+// play shows a view what a tape has. It follows openapi.yaml, and shares no code with the clients.
 func (t *tape) play(v *view, blocks map[string]int) (err error) {
 	leaseEnds := watch.LiveFor
 	for i := 0; i < len(t.parts) && err == nil; i++ {

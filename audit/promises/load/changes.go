@@ -6,7 +6,7 @@ import (
 	"promisecheck/record"
 )
 
-// states turns a stream's events into whole states, as docs/watching.md describes.
+// states turns a stream's events into whole states, as openapi.yaml describes.
 type states struct {
 	keys []string // in the order of the query, without repeats
 	last map[string]spelled

@@ -1,4 +1,4 @@
-"""How a watch asks for changes, and makes whole states of them. docs/watching.md has their format."""
+"""How a watch asks for changes, and makes whole states of them. openapi.yaml has their format."""
 
 import itertools
 import re

@@ -19,7 +19,7 @@ export function watchPath(keys: string[]): string {
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
-/** The last state that one stream has given of each key, for changes to apply to. docs/watching.md has their format. */
+/** The last state that one stream has given of each key, for changes to apply to. openapi.yaml has their format. */
 export class States {
   readonly #keys: string[];
   readonly #last = new Map<string, { version: bigint; value: Uint8Array }>();

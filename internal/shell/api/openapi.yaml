@@ -282,6 +282,41 @@ paths:
         has taken nothing for 10 s. A client then watches again, at any proxy.
 
         If the epoch is not 0, and whenever it changes, the stream tells it in a field of its own (`epoch: 3`), which is no event.
+
+        ### What a client should do
+        - Take 3 s without a heartbeat for a broken connection. But leave a request open for 9 s while you try the next proxy, since it may be waiting in line.
+        - All that the proxy had at the time of a heartbeat has come before it.
+        - Ask with `lease=true`, since a proxy that stands still cannot say `stale`. Take all keys for stale while no lease runs. If the stream took over 3 s to begin, do so for its first 2 s too. If leases keep arriving too late, start a new stream.
+        - When a stream ends, take its keys for stale and watch again, at another proxy if you can. Skip a first state only if its version and its value are both unchanged.
+        - A stream also ends when its proxy needs the room, when its user's rate cannot pay for its absent keys, and when a quiet one's client has been out of reach for 20 s. The next attempt tells why: only a 401 or a 403 is final.
+        - If a key stays stale for seconds, try another proxy, or the same URL if you have only one, and less often each time. But stay while the stream still brings the first states of your keys, since a new one would begin with the same ones.
+
+        ### Changes
+        Ask with `changes=true`, and a stream may send a patch to a key's last state, in place of a whole new one. A hold in a block of 1,000 seats then takes 15 bytes, and not 430.
+        Treat each change exactly as the `object` event that it stands for.
+
+        ```
+        event: object
+        data: {"key":"b","version":3,"value":{"free":100,"map":"ff00"}}
+
+        event: changes
+        data: QRRXUS98ZRc
+        ```
+
+        The data is one change after another. A number has digits in base 47, the highest first. Those are the characters from `!` to `O`, but its last is from `P` to `~`. So `P` is 0, and `"P` is 47.
+
+        | A change has | In the example, which watches `a` and `b` |
+        |---|---|
+        | the number of keys to skip. They are in the order of the query, without repeats. Begin at the first for each event, and go on after the one that changed | `Q`: 1, so it is `b` |
+        | how much the version has grown | `R`: to 5 |
+        | the number of edits | `R`: 2 |
+        | for each edit, how many bytes of the old value to keep | `X`: 8, which is `{"free":` |
+        | twice the number of bytes to add. They replace as many old ones, unless it is odd | `U`: 5, so add 2 |
+        | only if it is odd, how many they replace | `S`: 3 |
+        | those bytes | `98` |
+
+        The second edit, `ZRc`, keeps 10 bytes and replaces one. The rest is kept, so the value is `{"free":98,"map":"ffc0"}`. Count bytes of UTF-8, in the value's text as the stream gave it.
+        A key's first state in each stream is whole. So is any state for a client that has fallen 2 s behind.
       parameters:
         - name: key
           in: query
@@ -293,7 +328,7 @@ paths:
           schema: {type: array, minItems: 1, maxItems: 512, items: {type: string}}
         - name: changes
           in: query
-          description: Lets the stream send `changes` events, which are patches to the last states, in place of whole ones. docs/watching.md has their format.
+          description: Lets the stream send `changes` events, which are patches to the last states, in place of whole ones. Their format is above.
           schema: {type: boolean}
         - name: lease
           in: query

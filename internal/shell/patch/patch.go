@@ -5,7 +5,7 @@
 // the number to drop comes before them. What follows the last edit is kept.
 //
 // A patch between two lines of UTF-8 is such a line too, so that it fits in a server-sent event. Clients apply
-// these patches, so docs/watching.md promises the format. Making one takes time in proportion to the values.
+// these patches, so openapi.yaml promises the format. Making one takes time in proportion to the values.
 package patch
 
 import (
