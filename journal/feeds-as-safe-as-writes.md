@@ -6,7 +6,7 @@ But replicas meet the same load, the same operator and often the same clock. And
 
 ## Who may give up a copy
 Only a feed's limits end a record. For any other reason, a proxy needs most of the stream's keepers to vouch for theirs, after it has itself stopped vouching. The replies to offers already said nearly that.
-[copies.go](../internal/core/changefeed/copies.go) has the argument. Only the chosen options were built, and the others lost by reasoning.
+[copies.go](../internal/changefeed/copies.go) has the argument. Only the chosen options were built, and the others lost by reasoning.
 
 | For a full buffer | |
 |---|---|

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -3,8 +3,8 @@ package feedpage
 import (
 	"cmp"
 
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 )
 
 // A cluster that goes back to old disks may revive a shelf that a consumer has seen end, and may end it again in another way.

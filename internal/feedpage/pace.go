@@ -1,7 +1,7 @@
 package feedpage
 
 import (
-	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 

@@ -3,7 +3,7 @@ package feedpage
 import (
 	"testing"
 
-	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 

@@ -14,8 +14,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 )
 

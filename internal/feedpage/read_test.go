@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recording"
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
@@ -54,7 +55,7 @@ func pageOfSpans(t *testing.T, held [3]changefeed.Span, begin func(Reader) *Read
 	a := newAtlas()
 	for i, span := range held {
 		store := storeOf(t, span)
-		changefeed.NewRecorder(store).SetHeads([]changefeed.Head{{Stream: theStream, Length: span.End, InTouch: true, Leads: i == 1}}, 1e12, false)
+		changefeed.NewRecorder(store).SetHeads([]recording.Head{{Feed: theStream.Feed, Shelf: theStream.Shelf, Length: span.End, InTouch: true, Leads: i == 1}}, 1e12, false)
 		keepers = append(keepers, changefeed.NewKeeper(object.ProxyID(i+1), store, nil))
 	}
 	a.Regions, a.Proxies = make([]atlas.Region, 1), []atlas.Proxy{{ID: 1, State: atlas.Up}, {ID: 2, State: atlas.Up}, {ID: 3, State: atlas.Up}}

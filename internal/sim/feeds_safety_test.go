@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recording"
 	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/feedpage"
@@ -130,7 +131,7 @@ func TestDisksThatAreAllLowRefuseWritesAndKeepTheRecords(t *testing.T) {
 	answer := await(s.Cluster, func(done func(node.Answer)) {
 		s.Machine("osaka-1").Submit(s.Write(map[object.Key]string{s.key: "1"}), Timeout, done)
 	})
-	s.require(answer.Outcome.Status == object.Overloaded && answer.Outcome.Detail == changefeed.Refusal, "a write gets %+v", answer.Outcome)
+	s.require(answer.Outcome.Status == object.Overloaded && answer.Outcome.Detail == recording.Refusal, "a write gets %+v", answer.Outcome)
 	s.requireTrouble(traffic.FeedTrouble{Uncopied: true, NoRoom: true, Refusing: true})
 	s.put("osaka-1", s.keyIn("unfed", true), "1")
 	lack(0)

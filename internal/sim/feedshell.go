@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/backup"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
@@ -120,14 +120,14 @@ const (
 	feedSilence  = 3 * time.Second
 )
 
-func (p *process) openFeeds() *changefeed.Store {
+func (p *process) openFeeds() *changefeed.Recorder {
 	store, err := changefeed.Open(p.life.disk.feeds)
 	if err != nil {
 		violate("%s cannot open its feeds: %v", p.machine, err)
 	}
 	part := func(cut atlas.Version, id object.ShelfID) *backup.Part { return p.core.Part(cut, id) }
 	p.feeds = feedShell{store: store, keeper: changefeed.NewKeeper(p.life.id, store, part), silent: map[object.ProxyID]time.Duration{}}
-	return store
+	return changefeed.NewRecorder(store)
 }
 
 // tendFeeds starts the timers once there is anything for them to do.

@@ -20,7 +20,9 @@ import (
 
 const (
 	module = "github.com/halden-market/fletch/"
-	core   = "internal/core/"
+	inside = "internal/"
+	// measured is the core, and the store that the simulator runs beside it.
+	measured = module + inside + "core/...," + module + inside + "changefeed"
 	// seedsPerProcess is few enough for the processes to end at about the same time.
 	seedsPerProcess = 25
 )
@@ -110,7 +112,7 @@ func (m meter) seedRuns(seeds int, counts string) (runs []*exec.Cmd, err error) 
 	add(seeds/4, "--buyers", "150")
 	add(seeds/4, "--upgrade")
 	// A program writes no counts unless its main package is covered too.
-	return runs, run(exec.Command("go", "build", "-C", "lab", "-coverpkg", module+core+"...,./cmd/fletch-lab", "-o", lab, "./cmd/fletch-lab"))
+	return runs, run(exec.Command("go", "build", "-C", "lab", "-coverpkg", measured+",./cmd/fletch-lab", "-o", lab, "./cmd/fletch-lab"))
 }
 
 func (m meter) storyRuns(counts string) (runs []*exec.Cmd, err error) {
@@ -120,7 +122,7 @@ func (m meter) storyRuns(counts string) (runs []*exec.Cmd, err error) {
 	}
 	for i, p := range packages {
 		program := filepath.Join(m.folder, strconv.Itoa(i)+".test")
-		if err := run(exec.Command("go", "test", "-C", p.folder, "-c", "-coverpkg", module+core+"...", "-o", program)); err != nil {
+		if err := run(exec.Command("go", "test", "-C", p.folder, "-c", "-coverpkg", measured, "-o", program)); err != nil {
 			return nil, err
 		}
 		for _, test := range p.tests {

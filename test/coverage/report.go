@@ -15,7 +15,7 @@ import (
 
 // span is a run of statements without a branch.
 type span struct {
-	file                     string // within the core
+	file                     string // within internal
 	line, column             int
 	endLine, end, statements int
 }
@@ -30,8 +30,8 @@ func readProfile(name string) (profile, error) {
 	}
 	p := profile{}
 	for line := range strings.Lines(string(text)) {
-		place, inCore := strings.CutPrefix(line, module+core)
-		if !inCore {
+		place, ours := strings.CutPrefix(line, module+inside)
+		if !ours {
 			continue
 		}
 		file, numbers, _ := strings.Cut(place, ":")
@@ -60,7 +60,7 @@ func locate(bySeeds, byStories profile) (blocks []block, err error) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byFile)) {
-		text, err := os.ReadFile(core + name)
+		text, err := os.ReadFile(inside + name)
 		if err != nil {
 			return nil, err
 		}
@@ -107,7 +107,7 @@ func (t tally) plus(b block) tally {
 
 func (t tally) print(name string) {
 	percent := func(n int) float64 { return 100 * float64(n) / float64(t.all) }
-	fmt.Printf("%-14s %10d %7.1f%% %11.1f%% %9d\n", name, t.all, percent(t.bySeeds), percent(t.byEither), t.all-t.byEither)
+	fmt.Printf("%-19s %10d %7.1f%% %11.1f%% %9d\n", name, t.all, percent(t.bySeeds), percent(t.byEither), t.all-t.byEither)
 }
 
 func report(blocks []block) {
@@ -117,7 +117,7 @@ func report(blocks []block) {
 		total = total.plus(b)
 		packages[path.Dir(b.file)] = packages[path.Dir(b.file)].plus(b)
 	}
-	fmt.Printf("%-14s %10s %8s %12s %9s\n", "package", "statements", "seeds", "with stories", "unreached")
+	fmt.Printf("%-19s %10s %8s %12s %9s\n", "package", "statements", "seeds", "with stories", "unreached")
 	for _, name := range slices.Sorted(maps.Keys(packages)) {
 		packages[name].print(name)
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/feedpage"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recording"
 	"github.com/halden-market/fletch/internal/core/replica"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/walltime"
@@ -18,7 +18,7 @@ import (
 type heldCheckpoint struct {
 	replica.Checkpoint
 	of     *shelfReplica
-	ticket changefeed.Ticket
+	ticket recording.Ticket
 }
 
 // releaseCheckpoints takes a round's checkpoints, and returns those that may now be saved.
@@ -58,7 +58,7 @@ func (n *Node) answersProbe() bool {
 // secureRecords has a replica's records synced, and reports whether they all are.
 func (r *replicaSet) secureRecords(id object.ShelfID) bool {
 	s := r.shelf(id)
-	return s == nil || r.recorder.Secure(&s.recorded, s.state)
+	return s == nil || s.recorded.Secure(r.recorder, s.state)
 }
 
 // dropOnceSynced erases the log of a retired shelf, whose replica does nothing more.
@@ -69,7 +69,7 @@ func (r *replicaSet) dropOnceSynced(s *shelfReplica) {
 
 func (r *replicaSet) finishDrops() {
 	r.dropping = slices.DeleteFunc(r.dropping, func(s *shelfReplica) bool {
-		synced := r.recorder.Secure(&s.recorded, s.state)
+		synced := s.recorded.Secure(r.recorder, s.state)
 		if synced {
 			s.group.Drop()
 		}
@@ -80,14 +80,14 @@ func (r *replicaSet) finishDrops() {
 // reportStreams tells the store where each stream has come to here, and how far that can be taken for its end.
 // It tells each leader whether there is room for more.
 func (r *replicaSet) reportStreams() {
-	var heads []changefeed.Head
+	var heads []recording.Head
 	for _, s := range r.shelves {
 		if s.leader != nil {
 			s.leader.FeedsFull = r.recorder.Refuses(r.env.View.Atlas, s.state)
 		}
 		for _, stream := range s.state.Feeding.Streams {
-			heads = append(heads, changefeed.Head{
-				Stream: changefeed.StreamID{Feed: stream.Feed, Shelf: s.id}, Length: stream.Length, Sum: stream.Sum,
+			heads = append(heads, recording.Head{
+				Feed: stream.Feed, Shelf: s.id, Length: stream.Length, Sum: stream.Sum,
 				Drafted: s.drafted(stream.Feed), InTouch: s.inTouch(), Leads: s.serves(),
 			})
 		}

@@ -10,11 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/halden-market/fletch/internal/core/budget"
-	"github.com/halden-market/fletch/internal/core/changefeed"
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/origin"
+	"github.com/halden-market/fletch/internal/core/recording"
 	"github.com/halden-market/fletch/internal/core/traffic"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
 	"github.com/halden-market/fletch/internal/shell/api/problem"
@@ -34,7 +34,7 @@ var reasonByDetail = map[string]string{
 	budget.Throttled:      "large",
 	followup.EndpointFull: "follow_ups",
 	followup.TooMany:      "follow_ups",
-	changefeed.Refusal:    "feeds",
+	recording.Refusal:     "feeds",
 }
 
 // reasonOf says in a word why an operation got 429 or 503.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/changefeed"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/feedpage"
 )

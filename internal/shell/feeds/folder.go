@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/changefeed"
 )
 
 // reserve is the room that feeds leave free on their disk, since a proxy whose log cannot grow must stop.

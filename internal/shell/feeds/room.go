@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/halden-market/fletch/internal/core/changefeed"
+	"github.com/halden-market/fletch/internal/changefeed"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 )
 
-//go:generate go run -C ../../../tools ./encoders $PWD/formats.go formats_gen.go
+//go:generate go run -C ../../tools ./encoders $PWD/formats.go formats_gen.go
 //msgp:tuple Record Change StreamID Span Position Filter Cursor Pace Progress Snapshot Parcels
 //msgp:tuple Question Want Offer Horizon Gift Answer Batch Survey LaneCount Reply
 

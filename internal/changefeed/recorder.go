@@ -6,11 +6,12 @@ import (
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/env"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recording"
 	"github.com/halden-market/fletch/internal/core/shelf"
 	"github.com/halden-market/fletch/internal/core/traffic"
 )
 
-// Recorder is the core's way to its proxy's store. Without a store it records nothing.
+// Recorder makes the records of a proxy's core, and adds them to its store.
 type Recorder struct {
 	store   *Store
 	record  Record
@@ -18,15 +19,13 @@ type Recorder struct {
 	limit   int // of the bytes that may wait
 }
 
-// NewRecorder takes a store, or nil.
+// NewRecorder is for one core.
 func NewRecorder(store *Store) *Recorder { return &Recorder{store: store, limit: maxUnwritten} }
 
-// Attach records what is published in a committed state from now on.
+// Attach implements recording.Recorder.
 func (r *Recorder) Attach(state *shelf.State, scale env.Scale) {
-	if r.store != nil {
-		r.limit = scale.Of(maxUnwritten)
-		state.OnPublish(func(s *shelf.Stream, p *shelf.Publication, writes []shelf.Written) { r.add(state.ID, s, p, writes) })
-	}
+	r.limit = scale.Of(maxUnwritten)
+	state.OnPublish(func(s *shelf.Stream, p *shelf.Publication, writes []shelf.Written) { r.add(state.ID, s, p, writes) })
 }
 
 func (r *Recorder) add(id object.ShelfID, stream *shelf.Stream, p *shelf.Publication, writes []shelf.Written) {
@@ -50,16 +49,15 @@ func (r *Recorder) add(id object.ShelfID, stream *shelf.Stream, p *shelf.Publica
 	r.scratch = names
 }
 
-// SetHeads lists the streams of this proxy's replicas, and tells a time that has surely come.
-func (r *Recorder) SetHeads(heads []Head, past object.Millis, stepped bool) {
-	if r.store != nil {
-		r.store.setHeads(heads, past, stepped)
-	}
+// SetHeads implements recording.Recorder.
+func (r *Recorder) SetHeads(heads []recording.Head, past object.Millis, stepped bool) {
+	r.store.setHeads(heads, past, stepped)
 }
 
-// Forget discards the records of a shelf whose log here has turned out to be of another history.
+// Forget implements recording.Recorder.
 func (r *Recorder) Forget(id object.ShelfID) {
-	r.locked(func(s *Store) {
+	s := r.store
+	s.locked(func() {
 		for _, st := range s.streams {
 			if st.id.Shelf == id {
 				st.discard()
@@ -68,18 +66,20 @@ func (r *Recorder) Forget(id object.ShelfID) {
 	})
 }
 
-// Refuses reports whether a shelf must make no more records for now. See Refusal.
+// Refuses implements recording.Recorder.
 func (r *Recorder) Refuses(a *atlas.Atlas, state *shelf.State) (refuses bool) {
-	r.locked(func(s *Store) {
+	s := r.store
+	s.locked(func() {
 		refuses = slices.ContainsFunc(state.Feeding.Streams, func(st shelf.Stream) bool { return s.refuses(a, StreamID{st.Feed, state.ID}) })
 	})
 	return refuses
 }
 
-// Copied reports whether enough others have this proxy's records: most keepers if it is leaving, and otherwise all that are up.
+// Copied implements recording.Recorder.
 func (r *Recorder) Copied(a *atlas.Atlas, self object.ProxyID) bool {
-	copied := true
-	r.locked(func(s *Store) {
+	var copied bool
+	s := r.store
+	s.locked(func() {
 		if a.Proxy(self).State == atlas.Leaving {
 			copied = s.handedOver(a)
 		} else {
@@ -89,49 +89,21 @@ func (r *Recorder) Copied(a *atlas.Atlas, self object.ProxyID) bool {
 	return copied
 }
 
-// Trouble is for the cluster's status.
+// Trouble implements recording.Recorder.
 func (r *Recorder) Trouble(a *atlas.Atlas, self object.ProxyID) traffic.FeedTrouble {
 	trouble := traffic.FeedTrouble{Uncopied: !r.Copied(a, self)}
-	r.locked(func(s *Store) {
+	s := r.store
+	s.locked(func() {
 		trouble.NoRoom = len(a.Feeds) > 0 && (s.disk.short || s.disk.failing)
-		trouble.Refusing = slices.ContainsFunc(s.heads, func(h Head) bool { return s.stuck(a, s.streams[h.Stream]) })
+		trouble.Refusing = slices.ContainsFunc(s.heads, func(h recording.Head) bool { return s.stuck(a, s.streams[streamOf(h)]) })
 	})
 	return trouble
 }
 
-func (r *Recorder) locked(do func(*Store)) {
-	if r.store != nil {
-		r.store.locked(func() { do(r.store) })
-	}
-}
+// AskSync implements recording.Recorder.
+func (r *Recorder) AskSync() recording.Ticket { return r.store.askSync() }
 
-// AskSync has all records so far synced soon.
-func (r *Recorder) AskSync() Ticket {
-	if r.store == nil {
-		return 0
-	}
-	return r.store.askSync()
-}
-
-// Synced reports whether a shelf's records from before a ticket are all on the disk.
-func (r *Recorder) Synced(id object.ShelfID, t Ticket) bool {
+// Synced implements recording.Recorder.
+func (r *Recorder) Synced(id object.ShelfID, t recording.Ticket) bool {
 	return t == 0 || r.store.hasSynced(id, t)
-}
-
-// Barrier remembers the last sync that Secure has asked for.
-type Barrier struct {
-	records uint64
-	ticket  Ticket
-}
-
-// Secure has the records of a state synced, and reports whether they all are.
-func (r *Recorder) Secure(b *Barrier, state *shelf.State) bool {
-	var records uint64
-	for _, s := range state.Feeding.Streams {
-		records += s.Length
-	}
-	if records != b.records {
-		*b = Barrier{records, r.AskSync()}
-	}
-	return r.Synced(state.ID, b.ticket)
 }

@@ -26,9 +26,9 @@ func (q *Question) NeedsProofs() bool { return q.Kind == Records && q.Since == N
 func (k *Keeper) ToProve(q *Question) (shelves []object.ShelfID) {
 	k.store.locked(func() {
 		for _, h := range k.store.heads {
-			wanted := func(w Want) bool { return h.Stream == StreamID{q.Feed, w.Shelf} }
+			wanted := func(w Want) bool { return streamOf(h) == StreamID{q.Feed, w.Shelf} }
 			if q.NeedsProofs() && h.Leads && slices.ContainsFunc(q.Wants, wanted) {
-				shelves = append(shelves, h.Stream.Shelf)
+				shelves = append(shelves, h.Shelf)
 			}
 		}
 	})

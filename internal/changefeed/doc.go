@@ -28,5 +28,6 @@
 // does not disturb it. A Keeper answers the questions of package feedpage, which makes consumers' pages.
 // It can show that a consumer has all that was confirmed before it asked (ends.go), and that nothing since some time is missing (horizon.go).
 //
-// The package starts no goroutine, reads no clock, and reaches the disk only through Files. The simulator runs all of it.
+// A core sees the store only as a recording.Recorder. The package has locks, but starts no goroutine,
+// reads no clock, and reaches the disk only through Files. The simulator runs all of it.
 package changefeed

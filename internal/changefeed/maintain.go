@@ -6,6 +6,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recording"
 )
 
 const (
@@ -24,7 +25,7 @@ func (s *Store) Maintain(a *atlas.Atlas, now object.Millis, spare int64) error {
 	s.writer.Lock()
 	s.writer.atlas, s.writer.now = a, now
 	s.writer.Unlock()
-	var ticket Ticket
+	var ticket recording.Ticket
 	var syncs bool
 	s.locked(func() {
 		ticket, syncs = s.asked, s.asked > s.synced

@@ -5,6 +5,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recording"
 )
 
 // A write is safe because most of its shelf's voters have it, and those are never all in one region. A record is kept as safe
@@ -30,9 +31,6 @@ const (
 	// overdrawn is how much of the disk's reserve may be gone before writes are refused, if no copy can be given up.
 	overdrawn = 256 << 20
 )
-
-// Refusal is the detail of a write whose change could not be kept.
-const Refusal = "too few of the shelf's replicas can keep this change for its feed: give their disks room, or lower the feed's limits"
 
 // vouch is a keeper's last word on its copy of a stream.
 type vouch struct {
@@ -141,8 +139,8 @@ func (s *Store) handedOver(a *atlas.Atlas) bool {
 // settled reports whether every keeper that is up has what this proxy has. One that has just started and lacks
 // records may have lost them, and first waits until the others have heard so.
 func (s *Store) settled(a *atlas.Atlas, self object.ProxyID) bool {
-	lacks := func(h Head) bool {
-		st := s.streams[h.Stream]
+	lacks := func(h recording.Head) bool {
+		st := s.streams[streamOf(h)]
 		return h.Length > 0 && (st == nil || len(spans{{0, h.Length}}.without(st.held...)) > 0)
 	}
 	if s.round <= vouchLasts && slices.ContainsFunc(s.heads, lacks) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recording"
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
@@ -128,7 +129,7 @@ func (b *bench) maintain(spare int64) error {
 
 // offered is the store's reply to an offer of all that its replica has made.
 func (b *bench) offered(length uint64) Reply {
-	b.setHeads([]Head{{Stream: theStream, Length: length}}, b.now, false)
+	b.setHeads([]recording.Head{{Feed: theStream.Feed, Shelf: theStream.Shelf, Length: length}}, b.now, false)
 	return b.reply(b.atlas, &Offer{Stream: theStream, Spans: []Span{{0, length}}})
 }
 
@@ -167,7 +168,7 @@ func TestWhatWasSyncedOutlivesAPowerCutAtAnyMoment(t *testing.T) {
 		for b.files.power > 0 {
 			b.fill(made, made+400)
 			made += 400
-			ticket := Ticket(1 << 60)
+			ticket := recording.Ticket(1 << 60)
 			if random.IntN(3) == 0 {
 				ticket = b.askSync()
 			}
@@ -251,7 +252,7 @@ func TestAStartAtSomeTimeHasAGapOnlyIfRoomWasMadeSince(t *testing.T) {
 	b := newBench(t)
 	quiet := StreamID{7, 2}
 	b.add(quiet, 0, &Record{At: 1e12}, b.limit)
-	b.setHeads([]Head{{Stream: quiet, Length: 1}}, b.now, false)
+	b.setHeads([]recording.Head{{Feed: quiet.Feed, Shelf: quiet.Shelf, Length: 1}}, b.now, false)
 	for n := range uint64(60) {
 		b.fill(n*1000, n*1000+1000)
 		_ = b.maintain(0)
@@ -314,7 +315,7 @@ func TestRecordsThatTheDiskHasFailedToTakeAreOwedUntilTheyAreRepaired(t *testing
 func TestAFormerKeeperOffersAllThatItOwes(t *testing.T) {
 	b := newBench(t)
 	b.atlas.Shelves[0].Voters = []object.ProxyID{2, 3, 4}
-	b.setHeads([]Head{{Stream: theStream, Length: 2}}, b.now, false)
+	b.setHeads([]recording.Head{{Feed: theStream.Feed, Shelf: theStream.Shelf, Length: 2}}, b.now, false)
 	b.stream(theStream).owed = spans{{2, 3}}
 	b.vouchedBy()
 	b.vouchedBy(2, 3)

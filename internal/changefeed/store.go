@@ -9,6 +9,7 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/recording"
 )
 
 const (
@@ -34,9 +35,9 @@ type Store struct {
 
 	mu            sync.Mutex
 	streams       map[StreamID]*stream
-	heads         []Head
+	heads         []recording.Head
 	unwritten     int // bytes
-	asked, synced Ticket
+	asked, synced recording.Ticket
 	erased        atlas.Version
 	past          object.Millis // see env.Env.Past
 	stepped       bool
@@ -56,20 +57,6 @@ type Store struct {
 	flushed, thinned object.Millis
 }
 
-// Ticket stands for a sync that has been asked for.
-type Ticket uint64
-
-// Head is how far a replica of this proxy has come with a stream.
-type Head struct {
-	Stream StreamID
-	Length uint64
-	Sum    uint32
-	// Drafted is a leader's length with the records that have yet to commit.
-	Drafted uint64
-	// InTouch is set if it has lately heard from its group, and Leads if it serves the shelf.
-	InTouch, Leads bool
-}
-
 type stream struct {
 	id        StreamID
 	held      spans
@@ -87,7 +74,7 @@ type stream struct {
 	// void is set from a discard until the files are gone.
 	void bool
 	// gifted stands for the sync of the last record that came by repair.
-	gifted Ticket
+	gifted recording.Ticket
 
 	copies map[object.ProxyID]vouch
 	// born is the round after its first record was made here, and keptIn the last in which this proxy may have been its keeper.
@@ -220,7 +207,7 @@ func (s *Store) hold(st *stream, number uint64, r *Record) {
 	st.length = max(st.length, number+1)
 }
 
-func (s *Store) setHeads(heads []Head, past object.Millis, stepped bool) {
+func (s *Store) setHeads(heads []recording.Head, past object.Millis, stepped bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heads, s.past, s.stepped = heads, past, stepped
@@ -238,15 +225,17 @@ func (s *Store) JustStepped() (stepped bool) {
 	return stepped
 }
 
+func streamOf(h recording.Head) StreamID { return StreamID{h.Feed, h.Shelf} }
+
 // head finds that of a stream. Its caller has the lock.
-func (s *Store) head(id StreamID) (h Head, found bool) {
-	if i := slices.IndexFunc(s.heads, func(h Head) bool { return h.Stream == id }); i >= 0 {
+func (s *Store) head(id StreamID) (h recording.Head, found bool) {
+	if i := slices.IndexFunc(s.heads, func(h recording.Head) bool { return streamOf(h) == id }); i >= 0 {
 		return s.heads[i], true
 	}
-	return Head{}, false
+	return recording.Head{}, false
 }
 
-func (s *Store) askSync() Ticket {
+func (s *Store) askSync() recording.Ticket {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.asked++
@@ -254,7 +243,7 @@ func (s *Store) askSync() Ticket {
 }
 
 // hasSynced reports whether all records of a shelf that were made before a ticket are on the disk.
-func (s *Store) hasSynced(shelf object.ShelfID, t Ticket) bool {
+func (s *Store) hasSynced(shelf object.ShelfID, t recording.Ticket) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, st := range s.streams {
