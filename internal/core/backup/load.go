@@ -38,7 +38,7 @@ func Load(e *env.Env, leader *custody.Leader, m *wire.RestoreRequest) {
 			response.Done = append(response.Done, o.Key)
 		}
 	}
-	leader.OnFlushed(func() { e.Send(m.ReplyTo.Proxy, response) })
+	leader.Bulk.OnFlushed(func() { e.Send(m.ReplyTo.Proxy, response) })
 }
 
 func create(leader *custody.Leader, o *wire.Restored) {

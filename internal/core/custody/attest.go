@@ -1,30 +1,25 @@
 package custody
 
-import (
-	"time"
-
-	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/core/shelf"
-)
+import "time"
 
 // A shelf's log has every loss and every revocation that is in force. So its leader can tell its own
-// proxy whether that has missed one, without a clock. Package node has the argument, above its prover.
+// proxy whether that has missed one, without a clock. Package fence has the argument, in proof.go.
 
 // wholeWithin is how lately all voters must have answered, for another answer to be worth waiting for.
 const wholeWithin = 600 * time.Millisecond
 
 // Whole reports whether the leader is likely to attest soon after AskAll.
-func (l *Leader) Whole() bool {
-	return l.env.Now-l.permit.heardAll() < wholeWithin && l.permit.mayGrant(l.Committed)
+func (t *Tenure) Whole() bool {
+	return t.env.Now-t.permit.heardAll() < wholeWithin && t.permit.mayGrant(t.pipeline.Committed)
 }
 
 // AskAll sends all voters a new stamp at once, and returns it. The leader must be open.
-func (l *Leader) AskAll() (stamp time.Duration) { return l.group.AskAll() }
+func (t *Tenure) AskAll() (stamp time.Duration) { return t.group.AskAll() }
 
 // Attests reports whether all voters have echoed a stamp, and this proxy's atlas has all the losses and revocations in the log.
-func (l *Leader) Attests(stamp time.Duration) bool {
-	view, committed := l.env.View, l.Committed
-	if !l.Open() || l.permit.heardAll() < stamp || !l.permit.mayGrant(committed) || committed.Revoked > view.Version {
+func (t *Tenure) Attests(stamp time.Duration) bool {
+	view, committed := t.env.View, t.pipeline.Committed
+	if !t.Open() || t.permit.heardAll() < stamp || !t.permit.mayGrant(committed) || committed.Revoked > view.Version {
 		return false
 	}
 	for lane := range committed.Lanes {
@@ -33,11 +28,4 @@ func (l *Leader) Attests(stamp time.Duration) bool {
 		}
 	}
 	return true
-}
-
-// logRevocation makes the shelf turn back the requests that were let in before a revocation. See atlas.Atlas.Revokes.
-func (l *Leader) logRevocation(revoked atlas.Version) {
-	if revoked > l.Draft.Revoked {
-		l.Do(shelf.Change{Revoked: revoked})
-	}
 }

@@ -16,13 +16,13 @@ func TestALeaderAttestsOnlyAnAtlasWithAllThatItHasLogged(t *testing.T) {
 			r.permit.shelf = here
 			stamp := r.env.Now
 			r.raft.heardAll = stamp
-			if r.Attests(stamp) {
+			if r.Tenure.Attests(stamp) {
 				t.Error("an atlas without it is attested")
 			}
 			next := r.env.View.Edit()
 			next.Shelf(far).State = atlas.Lost
 			r.env.Adopt(atlas.NewView(next))
-			if !r.Attests(stamp) || r.Attests(stamp+1) {
+			if !r.Tenure.Attests(stamp) || r.Tenure.Attests(stamp+1) {
 				t.Error("the next atlas should be attested, for the stamps that all have echoed")
 			}
 		})

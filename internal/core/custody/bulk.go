@@ -26,7 +26,7 @@ type flusher interface {
 	StreamsInVain() bool
 }
 
-// bulk paces the work that goes through shelves' logs and that no client waits for, and clients' large writes. Package flow has the rule.
+// Bulk paces the work that goes through shelves' logs and that no client waits for, and clients' large writes. Package flow has the rule.
 //
 // What is given to a shelf crosses more links than the one to its leader, since both shelves log it. A commit says
 // nothing of the two followers that it did not wait for, yet their links carry other shelves' commits. So a step
@@ -34,7 +34,7 @@ type flusher interface {
 // for that, and a step needs room in both. The work then goes at the pace of the slowest link that it takes.
 //
 // Nothing here outlives the term. A new leader goes on from what its log has, and sends again at most a window.
-type bulk struct {
+type Bulk struct {
 	env      *env.Env
 	router   *locate.Router
 	pipeline *pipeline
@@ -53,19 +53,19 @@ type flush struct {
 	then  func(way time.Duration)
 }
 
-func newBulk(e *env.Env, router *locate.Router, p *pipeline, group flusher) bulk {
-	return bulk{env: e, router: router, pipeline: p, group: group, steps: map[object.ShelfID]*flow.Steps{}}
+func newBulk(e *env.Env, router *locate.Router, p *pipeline, group flusher) Bulk {
+	return Bulk{env: e, router: router, pipeline: p, group: group, steps: map[object.ShelfID]*flow.Steps{}}
 }
 
-func (b *bulk) stepsFor(to object.ShelfID) *flow.Steps {
+func (b *Bulk) stepsFor(to object.ShelfID) *flow.Steps {
 	if b.steps[to] == nil {
 		b.steps[to] = flow.ThroughLogs()
 	}
 	return b.steps[to]
 }
 
-// BulkRoom is how many more bytes of bulk a shelf, which may be this one, can be given in this tick.
-func (b *bulk) BulkRoom(to object.ShelfID) int {
+// Room is how many more bytes of bulk a shelf, which may be this one, can be given in this tick.
+func (b *Bulk) Room(to object.ShelfID) int {
 	room := b.stepsFor(b.pipeline.ID()).RoomEach(replica.TickEvery, b.env.Now)
 	if to != b.pipeline.ID() {
 		room = min(room, b.stepsFor(to).RoomEach(replica.TickEvery, b.env.Now))
@@ -74,20 +74,20 @@ func (b *bulk) BulkRoom(to object.ShelfID) int {
 }
 
 // HasRoomForLargeWrite reports whether the links to the followers can take one. No client waits for a follower that has just died.
-func (b *bulk) HasRoomForLargeWrite() bool {
+func (b *Bulk) HasRoomForLargeWrite() bool {
 	return b.largeWrites.Room(b.env.Now) > 0 || b.largeWrites.Flying() < largeWriteCredit || b.group.StreamsInVain()
 }
 
 // NoteLargeWrite counts one that joins the next entry.
-func (b *bulk) NoteLargeWrite(bytes int) {
+func (b *Bulk) NoteLargeWrite(bytes int) {
 	b.last++
 	step := b.last
 	b.largeWrites.Sent(step, bytes, b.env.Now)
 	b.afterFlush(func(way time.Duration) { b.confirm(&b.largeWrites, step, way) })
 }
 
-// BulkSent counts a step that has just been made in the draft, or sent.
-func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
+// Sent counts a step that has just been made in the draft, or sent.
+func (b *Bulk) Sent(to object.ShelfID, bytes int) {
 	if bytes == 0 { // such as the empty buckets of a new cluster
 		return
 	}
@@ -103,32 +103,32 @@ func (b *bulk) BulkSent(to object.ShelfID, bytes int) {
 }
 
 // OnFlushed calls then once all changes so far have committed, and have left the links to the followers.
-func (b *bulk) OnFlushed(then func()) { b.afterFlush(func(time.Duration) { then() }) }
+func (b *Bulk) OnFlushed(then func()) { b.afterFlush(func(time.Duration) { then() }) }
 
-func (b *bulk) onFlush(m *wire.Flush) {
+func (b *Bulk) onFlush(m *wire.Flush) {
 	b.afterFlush(func(way time.Duration) {
 		b.router.SendToShelf(&wire.Flushed{From: m.To, To: m.From, Term: m.Term, Step: m.Step, Way: m.Way + way})
 	})
 }
 
-func (b *bulk) onFlushed(m *wire.Flushed) {
+func (b *Bulk) onFlushed(m *wire.Flushed) {
 	if m.Term == b.pipeline.Term {
 		b.confirm(b.stepsFor(m.From), m.Step, m.Way)
 	}
 }
 
-func (b *bulk) confirm(steps *flow.Steps, step uint64, way time.Duration) {
+func (b *Bulk) confirm(steps *flow.Steps, step uint64, way time.Duration) {
 	steps.SetWay(way)
 	steps.Confirmed(step, b.env.Now)
 }
 
-func (b *bulk) roundTrip(to object.ProxyID) time.Duration {
+func (b *Bulk) roundTrip(to object.ProxyID) time.Duration {
 	return b.env.View.RoundTrip(b.env.Region, b.env.RegionOf(to))
 }
 
 // afterFlush has advance call then, once the followers have all changes so far. It always waits for a new entry.
 // Otherwise a flush that found the shelf idle would skip a round trip, and all later ones would seem to have queued.
-func (b *bulk) afterFlush(then func(way time.Duration)) {
+func (b *Bulk) afterFlush(then func(way time.Duration)) {
 	startFlush := func() {
 		index, followers := b.group.Flush()
 		f := flush{index: index, then: then}
@@ -142,7 +142,7 @@ func (b *bulk) afterFlush(then func(way time.Duration)) {
 	b.pipeline.OnCommit(NewEntry, startFlush)
 }
 
-func (b *bulk) advance() {
+func (b *Bulk) advance() {
 	for len(b.flushes) > 0 && b.group.Flushed(b.flushes[0].index) {
 		f := b.flushes[0]
 		b.flushes = b.flushes[1:]

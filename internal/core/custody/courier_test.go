@@ -17,7 +17,7 @@ func withCourier() *rig {
 
 // answer sends a message about an object by courier, if it can.
 func (r *rig) answer(to object.ProxyID, about object.Key, size int) bool {
-	return r.SendViaCourier(to, about, size, func(time.Duration) wire.Message { return &wire.Ping{} })
+	return r.Courier.SendViaCourier(to, about, size, func(time.Duration) wire.Message { return &wire.Ping{} })
 }
 
 func TestACourierGetsItsBatchOnlyOnceItCompletesTheQuorum(t *testing.T) {
@@ -28,19 +28,19 @@ func TestACourierGetsItsBatchOnlyOnceItCompletesTheQuorum(t *testing.T) {
 		t.Fatal("a courier should be used for another region, and only for that")
 	}
 	r.propose()
-	if len(r.sent) > 0 || r.Exposed(keyA) {
+	if len(r.sent) > 0 || r.Courier.Exposed(keyA) {
 		t.Fatalf("too early: sent %v", r.sent)
 	}
 	r.raft.decisive = true
 	r.Release()
 	caughtUp := false
-	r.AwaitExposed(func() { caughtUp = true })
-	if len(sent[*wire.CourierBatch](r)) != 1 || caughtUp || !r.Exposed(keyA) || !r.Exposed(keyB) || r.Exposed(keyC) {
+	r.Courier.AwaitExposed(func() { caughtUp = true })
+	if len(sent[*wire.CourierBatch](r)) != 1 || caughtUp || !r.Courier.Exposed(keyA) || !r.Courier.Exposed(keyB) || r.Courier.Exposed(keyC) {
 		t.Fatal("the batch should have left, and exposed the objects of the first operation alone")
 	}
 	r.raft.acknowledged = true
 	r.commitOne()
-	if len(r.sent) > 0 || !caughtUp || r.Exposed(keyA) || len(r.dirty) > 0 {
+	if len(r.sent) > 0 || !caughtUp || r.Courier.Exposed(keyA) || len(r.dirty) > 0 {
 		t.Errorf("after the commit: sent %v, caught up %v, sets %v", r.sent, caughtUp, r.dirty)
 	}
 }
@@ -68,7 +68,7 @@ func TestALateCourierIsReplacedAndThenAvoidedForAWhile(t *testing.T) {
 func TestALostMessageStopsCouriersToItsRegionAlone(t *testing.T) {
 	r := withCourier()
 	r.raft.decisive = true
-	r.BackOffCouriers(far)
+	r.Courier.BackOffCouriers(far)
 	if r.answer(far, keyA, 1) || !r.answer(halfway, keyA, 1) {
 		t.Fatal("the wrong regions are avoided")
 	}

@@ -18,7 +18,7 @@ func behind(parcels, valueBytes int) *rig {
 	}
 	r := lead(stocked(shelf.Change{Take: stock}), 1)
 	for _, o := range stock.Objects {
-		r.Give(far, shelf.Transfer{Key: o.Key})
+		r.Handoff.Give(far, shelf.Transfer{Key: o.Key})
 	}
 	r.commitAll()
 	sent[*wire.Parcel](r)
@@ -48,7 +48,7 @@ func TestATakerThatMakesProgressIsSentNoParcelAThirdTime(t *testing.T) {
 	for taken := 0; taken < parcels; taken += parcels / 16 {
 		again += r.answerGap(taken)
 		r.env.Now += resendAfter
-		r.handoff.tick()
+		r.Handoff.tick()
 	}
 	if again != parcels {
 		t.Errorf("%d parcels were sent again, of %d", again, parcels)
@@ -62,7 +62,7 @@ func TestParcelsThatAreLostAgainAreSentAgainAfterAProbe(t *testing.T) {
 		t.Fatalf("%d parcels are sent while their copies may be on the way", early)
 	}
 	r.env.Now += stalledAfter
-	r.handoff.tick()
+	r.Handoff.tick()
 	if probes, again := len(sent[*wire.Parcel](r)), r.answerGap(0); probes != 1 || again != firstWindow {
 		t.Errorf("%d probes, and then %d parcels", probes, again)
 	}
@@ -79,10 +79,10 @@ func TestLargeParcelsAreSentAgainAFewAtATime(t *testing.T) {
 func TestALaneIsGivenNoMoreUntilItHasCaughtUp(t *testing.T) {
 	const few = flightBytes / parcelBytes
 	r := behind(2*few, parcelBytes)
-	if r.answerGap(0); r.CanGive(far) {
+	if r.answerGap(0); r.Handoff.CanGive(far) {
 		t.Error("a new parcel could be put behind those that are yet to be sent again")
 	}
-	if r.answerGap(few); !r.CanGive(far) {
+	if r.answerGap(few); !r.Handoff.CanGive(far) {
 		t.Error("all parcels are on the way, and yet no more can be given")
 	}
 }
@@ -92,7 +92,7 @@ func TestASilentTakerIsNotFloodedWithCopiesOfALargeParcel(t *testing.T) {
 	r, copies := behind(1, 200_000), 0
 	for range 10 {
 		r.env.Now += time.Second
-		r.handoff.tick()
+		r.Handoff.tick()
 		copies += len(sent[*wire.Parcel](r))
 	}
 	if copies != 2 {
@@ -103,7 +103,7 @@ func TestASilentTakerIsNotFloodedWithCopiesOfALargeParcel(t *testing.T) {
 // Bug 1640.
 func TestBulkWaitsForAParcelThatIsSentAgain(t *testing.T) {
 	r := behind(1, 200_000)
-	r.handoff.resendTo(far)
+	r.Handoff.resendTo(far)
 	if room := r.maintenance.room(far); room > 0 {
 		t.Errorf("there is room for %d bytes behind the copy", room)
 	}

@@ -11,11 +11,6 @@ import (
 	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
-// An object moves in four steps. The giver commits a give, which packs the object into
-// the next parcel of a lane. It offers the parcel until it hears that it was taken. The
-// taker commits a take, in the order of the lane's numbers. The giver then forgets the parcel.
-// A parcel is taken back only when its taker has committed that it will never take it.
-
 // everyParcel is a number that no lane reaches.
 const everyParcel = math.MaxUint64
 
@@ -32,14 +27,21 @@ type wiring struct {
 	env      *env.Env
 	router   *locate.Router
 	pipeline *pipeline
-	courier  *courier
+	courier  *Courier
 	hooks    *hooks
 	backlog  backlog
 }
 
-// handoff moves objects between this shelf and others. Its three parts share no state
+// Handoff moves objects between this shelf and others.
+//
+// An object moves in four steps. The giver commits a give, which packs the object into
+// the next parcel of a lane. It offers the parcel until it hears that it was taken. The
+// taker commits a take, in the order of the lane's numbers. The giver then forgets the parcel.
+// A parcel is taken back only when its taker has committed that it will never take it.
+//
+// Its three parts share no state
 // but the shelf's. It adds what concerns both directions of a lane: a peer that retires or is lost.
-type handoff struct {
+type Handoff struct {
 	wiring
 	giver
 	taker   taker
@@ -48,11 +50,11 @@ type handoff struct {
 	fencedAt atlas.Version // the version under which every lost shelf was last fenced
 }
 
-func newHandoff(w wiring, open func() bool) handoff {
-	return handoff{wiring: w, giver: newGiver(w, open), taker: newTaker(w), fencing: newFencing(w)}
+func newHandoff(w wiring, open func() bool) Handoff {
+	return Handoff{wiring: w, giver: newGiver(w, open), taker: newTaker(w), fencing: newFencing(w)}
 }
 
-func (h *handoff) tick() {
+func (h *Handoff) tick() {
 	h.fenceLost()
 	for _, id := range h.pipeline.Draft.BusyLanes() {
 		switch peer := h.env.View.Shelf(id.Peer); {
@@ -68,7 +70,7 @@ func (h *handoff) tick() {
 }
 
 // closeLane ends a lane to a retired shelf, which left in the atlas how far it had taken.
-func (h *handoff) closeLane(id shelf.Lane, peer *atlas.Shelf) {
+func (h *Handoff) closeLane(id shelf.Lane, peer *atlas.Shelf) {
 	var taken uint64
 	for _, mark := range peer.Took {
 		if mark.Giver == h.pipeline.ID() && mark.Express == id.Express {

@@ -23,10 +23,10 @@ func deliver[M wire.ShelfMessage](from, to *rig) int {
 
 func TestEachStepOfAMoveWaitsForItsCommit(t *testing.T) {
 	giver, taker := lead(stocked(), 1), lead(shelf.New(far), 1)
-	giver.Give(far, shelf.Transfer{Key: keyA})
+	giver.Handoff.Give(far, shelf.Transfer{Key: keyA})
 	giver.propose()
 	giver.Resend(far)
-	if deliver[*wire.Parcel](giver, taker) > 0 || giver.Departing(keyA) == nil {
+	if deliver[*wire.Parcel](giver, taker) > 0 || giver.Handoff.Departing(keyA) == nil {
 		t.Fatal("the parcel has left before its give committed")
 	}
 	giver.commitAll()
@@ -44,8 +44,8 @@ func TestEachStepOfAMoveWaitsForItsCommit(t *testing.T) {
 
 func TestParcelsAreTakenInOrderAndOnce(t *testing.T) {
 	giver, taker := lead(stocked(), 1), lead(shelf.New(far), 1)
-	giver.Give(far, shelf.Transfer{Key: keyA})
-	giver.Give(far, shelf.Transfer{Key: keyB})
+	giver.Handoff.Give(far, shelf.Transfer{Key: keyA})
+	giver.Handoff.Give(far, shelf.Transfer{Key: keyB})
 	giver.commitAll()
 	parcels := sent[*wire.Parcel](giver)
 	taker.Receive(parcels[1])
@@ -61,12 +61,12 @@ func TestParcelsAreTakenInOrderAndOnce(t *testing.T) {
 
 func TestASilentTakerIsOfferedItsParcelAgainAndGivenNoMore(t *testing.T) {
 	r := lead(stocked(), 1)
-	r.Give(far, shelf.Transfer{Key: keyA})
+	r.Handoff.Give(far, shelf.Transfer{Key: keyA})
 	r.commitAll()
 	r.env.Now += time.Minute
-	r.handoff.tick()
-	if offers := len(sent[*wire.Parcel](r)); offers != 2 || r.CanGive(far) || r.Draft.Objects.Has(keyA) {
-		t.Errorf("%d offers; can give: %v; taken back: %v", offers, r.CanGive(far), r.Draft.Objects.Has(keyA))
+	r.Handoff.tick()
+	if offers := len(sent[*wire.Parcel](r)); offers != 2 || r.Handoff.CanGive(far) || r.Draft.Objects.Has(keyA) {
+		t.Errorf("%d offers; can give: %v; taken back: %v", offers, r.Handoff.CanGive(far), r.Draft.Objects.Has(keyA))
 	}
 }
 
@@ -82,7 +82,7 @@ func partners() (giver, taker *rig) {
 func TestOnlyAnObjectWithoutUncommittedHistoryGoesByExpress(t *testing.T) {
 	giver, taker := partners()
 	giver.Touch(keyB)
-	giver.Give(near, shelf.Transfer{Key: keyA}, shelf.Transfer{Key: keyB})
+	giver.Handoff.Give(near, shelf.Transfer{Key: keyA}, shelf.Transfer{Key: keyB})
 	deliver[*wire.Parcel](giver, taker)
 	if keys := taker.Draft.Keys(); !slices.Equal(keys, []object.Key{keyA}) {
 		t.Errorf("before any commit the taker has %v", keys)
@@ -91,9 +91,9 @@ func TestOnlyAnObjectWithoutUncommittedHistoryGoesByExpress(t *testing.T) {
 
 func TestANewLeaderAdoptsTheExpressGivesThatItsPartnerTook(t *testing.T) {
 	old, taker := partners()
-	old.Give(near, shelf.Transfer{Key: keyA})
+	old.Handoff.Give(near, shelf.Transfer{Key: keyA})
 	deliver[*wire.Parcel](old, taker)
-	old.Give(near, shelf.Transfer{Key: keyB}) // this parcel is late
+	old.Handoff.Give(near, shelf.Transfer{Key: keyB}) // this parcel is late
 
 	next := lead(stocked(partnered), 2)
 	deliver[*wire.Fence](next, taker)
@@ -112,7 +112,7 @@ func TestANewLeaderAdoptsTheExpressGivesThatItsPartnerTook(t *testing.T) {
 // In each case a later leader has had keyA, which it took back from a sealed shelf or revived, and has given it away.
 func TestADeposedLeaderThatGetsASecondCopyOfAnObjectStops(t *testing.T) {
 	later := []*object.Object{{Key: keyA, Moves: 9}}
-	give := func(r *rig) { r.Give(far, shelf.Transfer{Key: keyA}) }
+	give := func(r *rig) { r.Handoff.Give(far, shelf.Transfer{Key: keyA}) }
 	take := func(r *rig) {
 		r.Receive(&wire.Parcel{Parcel: &shelf.Parcel{Giver: halfway, Taker: here, Number: 1, Objects: later}})
 	}
@@ -137,16 +137,16 @@ func TestADeposedLeaderThatGetsASecondCopyOfAnObjectStops(t *testing.T) {
 
 func TestAPartnershipBeginsOnlyWithAGiveToAShelfThatAnswers(t *testing.T) {
 	r := lead(stocked(), 1)
-	r.Give(near)
+	r.Handoff.Give(near)
 	if r.Draft.HasPartner(near) {
 		t.Fatal("a give of nothing makes a partner")
 	}
-	r.Give(near, shelf.Transfer{Key: keyA})
+	r.Handoff.Give(near, shelf.Transfer{Key: keyA})
 	r.commitAll()
 	r.env.Now += 2 * stalledAfter
-	r.dropIdlePartners()
+	r.Handoff.dropIdlePartners()
 	r.commitAll()
-	if r.partnered(near) || r.Draft.HasPartner(near) {
+	if r.Handoff.partnered(near) || r.Draft.HasPartner(near) {
 		t.Error("a silent shelf is a partner again")
 	}
 }
@@ -154,13 +154,13 @@ func TestAPartnershipBeginsOnlyWithAGiveToAShelfThatAnswers(t *testing.T) {
 // A parcel that goes by courier can be confirmed before its giver hears of the commit, and offers it to a new leader.
 func TestALateOfferOfAConfirmedParcelDoesNotStallItsLane(t *testing.T) {
 	r, lane := lead(stocked(), 1), shelf.Lane{Peer: far}
-	r.Give(far, shelf.Transfer{Key: keyA})
+	r.Handoff.Give(far, shelf.Transfer{Key: keyA})
 	r.commitAll()
 	parcel := r.Draft.Lane(lane).Outbox[0]
 	r.Receive(&wire.Taken{Giver: parcel.Giver, Taker: far, Number: parcel.Number})
-	r.giver.offer(lane, parcel)
+	r.Handoff.giver.offer(lane, parcel)
 	r.env.Now += time.Minute
-	if !r.CanGive(far) {
+	if !r.Handoff.CanGive(far) {
 		t.Error("every parcel is confirmed, and yet no more can be given")
 	}
 }

@@ -144,17 +144,17 @@ func TestAFlushOfAnIdleShelfTakesACommitLikeAnyOther(t *testing.T) {
 func TestAGiveIsFlushedByBothShelvesAtOnceAndWaitsForBoth(t *testing.T) {
 	r := lead(crowded(t, 1, 0), 1)
 	r.raft.unflushed = true
-	r.BulkSent(halfway, r.BulkRoom(halfway))
+	r.Bulk.Sent(halfway, r.Bulk.Room(halfway))
 	r.commitAll()
 	flushes := sent[*wire.Flush](r)
 	if len(flushes) == 0 {
 		t.Fatal("the taker is not asked before the giver's followers have answered")
 	}
 	r.Receive(&wire.Flushed{From: halfway, To: here, Term: flushes[0].Term, Step: flushes[0].Step})
-	early := r.BulkRoom(halfway)
+	early := r.Bulk.Room(halfway)
 	r.raft.unflushed = false
 	r.Release()
-	if late := r.BulkRoom(halfway); early > 0 || late <= 0 {
+	if late := r.Bulk.Room(halfway); early > 0 || late <= 0 {
 		t.Errorf("there is room for %d bytes after the taker's flush, and for %d after both", early, late)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // fenceLost fences the shelves that the atlas calls lost. The leader is open, so its log
 // has every express give, and no later leader will have anything to ask them.
-func (h *handoff) fenceLost() {
+func (h *Handoff) fenceLost() {
 	view := h.env.View
 	if h.fencedAt == view.Version {
 		return
@@ -52,7 +52,7 @@ func (g *giver) Abandon(lost object.ShelfID, keys []object.Key) {
 }
 
 // dropPassed stops expecting the passed objects whose parcels a recovery has found lost.
-func (h *handoff) dropPassed(abandoned []atlas.PassedCopy) {
+func (h *Handoff) dropPassed(abandoned []atlas.PassedCopy) {
 	for _, a := range abandoned {
 		if passed := (shelf.Copy{Key: a.Key, Moves: a.Moves}); a.Shelf == h.pipeline.ID() && slices.Contains(h.pipeline.Draft.Passed, passed) {
 			h.pipeline.Do(shelf.Change{DropPassed: []shelf.Copy{passed}})
@@ -60,37 +60,10 @@ func (h *handoff) dropPassed(abandoned []atlas.PassedCopy) {
 	}
 }
 
-// Fenced is atlas.ShelfReport.Fenced.
-func (l *Leader) Fenced() object.Epoch {
-	view, recovering := l.env.View, false
-	for i := range view.Shelves {
-		s := &view.Shelves[i]
-		if s.State == atlas.Lost && !l.Committed.FencedLost(s.ID) {
-			return 0
-		}
-		recovering = recovering || s.Recovering()
-	}
-	if !recovering || !l.Open() {
-		return 0
-	}
-	return view.NextEpoch()
-}
-
-// MayLoad reports whether the leader is that of a hidden successor, and may propose a part of its plan.
-func (l *Leader) MayLoad() bool { return l.hidden && l.group.Serving() }
-
-// reveal lets a successor serve once the atlas has published it. Its whole plan had committed before that.
-func (l *Leader) reveal() {
-	if l.hidden && l.env.View.Shelf(l.ID()).State != atlas.Creating && !l.env.View.Shelf(l.ID()).Ended() {
-		l.hidden = false
-		l.maintenance.inherited = l.Committed.Forwards.Clone()
-	}
-}
-
 // FenceBlocked reports whether the leader waits for the answer of a partner that is lost. It
 // will never learn what went there by express, and perhaps onward. Any object on the
 // shelf or on its way here may be a stale copy, so the shelf has to be recovered too.
-func (h *handoff) FenceBlocked() bool { return h.fencing.waitsFor(h.env.View.IsLost) }
+func (h *Handoff) FenceBlocked() bool { return h.fencing.waitsFor(h.env.View.IsLost) }
 
 // fromLost reports whether a message comes from a lost shelf, whose voters have not heard that it is.
 func fromLost(draft *shelf.State, m wire.ShelfMessage) bool {
@@ -106,7 +79,7 @@ func fromLost(draft *shelf.State, m wire.ShelfMessage) bool {
 }
 
 // abandonLane drops the parcels to a lost shelf once its successor has used them.
-func (h *handoff) abandonLane(id shelf.Lane, peer *atlas.Shelf) {
+func (h *Handoff) abandonLane(id shelf.Lane, peer *atlas.Shelf) {
 	if lane := h.pipeline.Draft.Lane(id); len(lane.Outbox) > 0 && peer != nil && peer.State == atlas.Lost && !peer.Recovering() {
 		h.pipeline.Do(shelf.Change{Forget: &shelf.Through{Lane: id, Number: lane.Given}})
 	}

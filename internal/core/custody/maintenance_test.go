@@ -19,7 +19,7 @@ func TestAForwardIsOfferedFromTheTakeUntilItsBucketConfirms(t *testing.T) {
 		r.maintenance.updateDirectories()
 		return sent[*wire.UpdateDirectory](r)
 	}
-	r.Give(far, shelf.Transfer{Key: keyA})
+	r.Handoff.Give(far, shelf.Transfer{Key: keyA})
 	if len(updates()) > 0 {
 		t.Fatal("the bucket hears of a move that may not end")
 	}

@@ -14,22 +14,6 @@ type Put struct {
 	Value  []byte
 }
 
-// Publication describes an operation that runs now. For a follow-up the ID is its own, and not its attempt's. The call may be nil.
-func (l *Leader) Publication(id object.OpID, call *object.Call) shelf.Publication {
-	p := shelf.Publication{ID: id, At: l.Time()}
-	if p.At == 0 {
-		p.At = l.env.WallAtZero + object.Millis(l.env.Now.Milliseconds())
-	}
-	p.At = shelf.DateOf(p.At, max(l.env.Past(), l.env.PastWithStop()))
-	if call != nil {
-		p.Procedure = call.Module + "." + call.Function
-		if module := l.env.View.Module(call.Module); module != nil { // a call runs the code of its holder's atlas
-			p.ModuleVersion = module.Version
-		}
-	}
-	return p
-}
-
 // Publish makes one operation's writes to keys that are in change feeds. Unlike others,
 // each stays in the entry by itself, so that every replica can record it.
 func (p *pipeline) Publish(source shelf.Publication, puts []Put) {

@@ -58,7 +58,7 @@ func tookAfter(lane shelf.LaneState, given uint64) []shelf.Took {
 
 // OnTestimony ends the wait once each partner has answered or testified, if all that they may have taken can be given again.
 // Those that testify are asked until then, so no answer is the last.
-func (h *handoff) OnTestimony(m *wire.Testimony) {
+func (h *Handoff) OnTestimony(m *wire.Testimony) {
 	f, fence := &h.fencing, m.Request.Fence
 	if fence.Term != h.pipeline.Term || m.Taken > fence.Given+uint64(len(m.Took)) {
 		return
@@ -80,7 +80,7 @@ func (h *handoff) OnTestimony(m *wire.Testimony) {
 }
 
 // canGiveAgain reports whether all awaited partners have testified, and only of objects that are free to go, each to one of them.
-func (h *handoff) canGiveAgain() bool {
+func (h *Handoff) canGiveAgain() bool {
 	named := map[object.Key]bool{}
 	for _, partner := range h.fencing.waiting {
 		parcels, testified := h.fencing.testified[partner]
@@ -100,7 +100,7 @@ func (h *handoff) canGiveAgain() bool {
 }
 
 // freeToGo reports whether an object is here as it was just before some move, with no later move known, and no guest call out.
-func (h *handoff) freeToGo(a object.Arrow) bool {
+func (h *Handoff) freeToGo(a object.Arrow) bool {
 	draft := h.pipeline.Draft
 	o := draft.Objects.Get(a.Key)
 	return o != nil && o.Moves == a.Place.Moves-1 && draft.Forwards.Get(a.Key).Moves < a.Place.Moves && !h.hooks.Listener.Pinned(a.Key)

@@ -48,7 +48,7 @@ func (x *runner) reply(r *wire.OpRequest, answer *wire.Answer) {
 
 func (x *runner) replyViaCourier(r *wire.OpRequest, answer *wire.Answer) bool {
 	ranAt := x.Env.Now
-	return x.Leader.SendViaCourier(r.ReplyTo.Proxy, r.Op.Keys[0], answer.Msgsize(), func(commitAt time.Duration) wire.Message {
+	return x.Leader.Courier.SendViaCourier(r.ReplyTo.Proxy, r.Op.Keys[0], answer.Msgsize(), func(commitAt time.Duration) wire.Message {
 		answer.Commit = commitAt - ranAt
 		fillPlaces(answer, r.Op, x.Leader.Draft)
 		return answer
@@ -96,7 +96,7 @@ func (x *runner) refuse(r *wire.OpRequest, why string) {
 	x.Env.Note(&r.Route, wire.Committing)
 	answer := x.answer(r, object.Outcome{Status: object.Overloaded, Detail: why})
 	if r.Op.Writes > 0 && !r.Op.RunsFollowUp() {
-		x.Leader.Union(r.Op.Keys)
+		x.Leader.Courier.Union(r.Op.Keys)
 		x.receipts.record(r.Op, attemptID(r.Op.ID, r.ReplyTo), &answer.Outcome, r.Op.ReceiptFingerprint())
 	}
 	x.Queues.release(r.Op.Keys)

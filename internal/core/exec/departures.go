@@ -61,12 +61,12 @@ func (d *Departures) mark(key object.Key) {
 // send gives the objects, and empties the list.
 func (d *Departures) send(leader *custody.Leader) {
 	for _, g := range d.groups {
-		leader.GiveTogether(g.to, g.transfers...)
+		leader.Handoff.GiveTogether(g.to, g.transfers...)
 	}
 	// Since an object was listed, a request that left the shelf may have taken it along.
 	gone := func(t shelf.Transfer) bool { return !leader.Draft.Objects.Has(t.Key) }
 	for _, to := range d.takers {
-		leader.Give(to, slices.DeleteFunc(d.transfers[to], gone)...)
+		leader.Handoff.Give(to, slices.DeleteFunc(d.transfers[to], gone)...)
 	}
 	clear(d.keys)
 	clear(d.transfers)

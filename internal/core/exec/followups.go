@@ -21,11 +21,11 @@ func (x *runner) screenFollowUp(r *wire.OpRequest, w *Waiter, complete bool, run
 		return false
 	}
 	f := x.subject(r.Op)
-	switch wall, known := x.Leader.Wall(); {
+	switch wall, known := x.Leader.Clock.Wall(); {
 	case f == nil || f.Progress.Failed:
 		x.sendBack(r, object.ConditionFailed)
 	case !known:
-		r.NeedsTime = r.NeedsTime || x.Leader.Timeless() // so that it steps aside
+		r.NeedsTime = r.NeedsTime || x.Leader.Clock.Timeless() // so that it steps aside
 		return false
 	case wall < f.Due()-clockSlack:
 		x.sendBack(r, object.Unavailable)

@@ -20,7 +20,7 @@ func (x *runner) write(op *object.Operation, objects []*object.Object, puts []ob
 		}
 	}
 	if len(fed) > 0 {
-		x.Leader.Publish(x.Leader.Publication(op.ID, op.Call), fed)
+		x.Leader.Publish(x.Leader.Clock.Publication(op.ID, op.Call), fed)
 	}
 }
 

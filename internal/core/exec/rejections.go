@@ -103,7 +103,7 @@ func (x *rejections) keep(r *wire.OpRequest) bool {
 		call.near = append(call.near, stateOf(x.Object(key)))
 	}
 	if _, checked := x.timeByDate(r); !checked {
-		call.timeStamp = x.Leader.AskTime()
+		call.timeStamp = x.Leader.Clock.AskTime()
 	}
 	x.Env.Note(&r.Route, wire.Reading)
 	question.Readers, question.Calls = 1, 1
@@ -168,7 +168,7 @@ func (x *rejections) guess(r *wire.OpRequest, question *wire.SharedRead) (doomed
 		seen[i] = value
 		renew = renew || age > guessLife
 	}
-	if wall, known := x.Leader.Wall(); known {
+	if wall, known := x.Leader.Clock.Wall(); known {
 		_, doomed = x.try(r, seen, wall)
 	}
 	return doomed, renew
@@ -240,7 +240,7 @@ func (x *rejections) reject(call *doomedCall) (ended bool) {
 	r := call.request
 	wall, checked := x.timeByDate(r)
 	if call.timeStamp != 0 {
-		wall, checked = x.Leader.WallSince(call.timeStamp)
+		wall, checked = x.Leader.Clock.WallSince(call.timeStamp)
 	}
 	if !checked || x.misjudged(r) {
 		return false
@@ -254,7 +254,7 @@ func (x *rejections) reject(call *doomedCall) (ended bool) {
 	x.countRun(r.Op.Call, &effects)
 	x.Counts.EarlyRejections++
 	x.followUps.Store(r.Op, &effects.Outcome)
-	x.Leader.Union(slices.DeleteFunc(slices.Clone(r.Op.Keys), x.Lacks))
+	x.Leader.Courier.Union(slices.DeleteFunc(slices.Clone(r.Op.Keys), x.Lacks))
 	op := operationOf(r, effects.Ends)
 	x.receipts.record(op, receiptID(r.Op), &effects.Outcome, op.ReceiptFingerprint())
 	answer := x.answer(r, effects.Outcome)

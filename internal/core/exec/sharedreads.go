@@ -13,7 +13,7 @@ const sharedBytes = 1 << 20
 func (s *reads) serveShared(m *wire.SharedRead) {
 	s.await(m.Keys, func() {
 		answer := s.sharedAnswer(m)
-		if !s.Leader.ReadBarrier(func() { s.Env.Send(m.ReplyTo.Proxy, answer) }) {
+		if !s.Leader.Tenure.ReadBarrier(func() { s.Env.Send(m.ReplyTo.Proxy, answer) }) {
 			s.Node.Park(m)
 		}
 	})

@@ -67,7 +67,7 @@ func (x *runner) takesContext(w *Waiter) bool {
 
 // awaitsTime reports whether a call that takes a ctx is not to be tried without the time.
 func (x *runner) awaitsTime(r *wire.OpRequest) bool {
-	return r.NeedsTime || r.Prepaid > 0 && !x.Leader.Timeless()
+	return r.NeedsTime || r.Prepaid > 0 && !x.Leader.Clock.Timeless()
 }
 
 // expired reports whether a waiter is to be dropped.
@@ -79,7 +79,7 @@ func (w *Waiter) expired(now time.Duration) bool {
 // askTime does nothing if a waiter has asked before.
 func (x *runner) askTime(w *Waiter) {
 	if w.timeStamp == 0 {
-		w.timeStamp = x.Leader.AskTime()
+		w.timeStamp = x.Leader.Clock.AskTime()
 		w.timing = true
 		x.timing.asking = append(x.timing.asking, w)
 	}
@@ -91,10 +91,10 @@ func (x *runner) timeFor(r *wire.OpRequest, w *Waiter) (wall object.Millis, chec
 		return wall, true
 	}
 	if w == nil {
-		return x.Leader.WallSince(math.MaxInt64) // only a shelf's sole voter needs no answer
+		return x.Leader.Clock.WallSince(math.MaxInt64) // only a shelf's sole voter needs no answer
 	}
 	x.askTime(w)
-	return x.Leader.WallSince(w.timeStamp)
+	return x.Leader.Clock.WallSince(w.timeStamp)
 }
 
 // timeByDate is the time that a call may be told, if its own date is enough to check that.
@@ -109,14 +109,14 @@ func (x *runner) timeBySent(sent object.Millis) (wall object.Millis, checked boo
 	last := &x.timing.last
 	if last.round != x.Env.Now {
 		last.round = x.Env.Now
-		last.wall, last.agreed = x.Leader.WallSince(0)
+		last.wall, last.agreed = x.Leader.Clock.WallSince(0)
 	}
 	return last.wall, last.agreed && sent <= last.wall+dateLead
 }
 
 // stepAsideIfTimeless keeps a waiter out of the queues for as long as it needs a time that the shelf cannot tell.
 func (x *Executor) stepAsideIfTimeless(w *Waiter) {
-	if w.Request.NeedsTime && x.shelf.Leader.Timeless() {
+	if w.Request.NeedsTime && x.shelf.Leader.Clock.Timeless() {
 		x.queues.setAside(w)
 	} else if w.aside && x.queues.has(w) {
 		x.queues.enter(w)

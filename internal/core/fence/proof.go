@@ -80,7 +80,7 @@ func (p *Prover) Ask() {
 	if p.wanted >= p.askedAt {
 		p.askedAt = now
 		if leader := p.wholeShelf(); leader != nil {
-			p.rollCalls = append(p.rollCalls, rollCall{leader, leader.AskAll(), now})
+			p.rollCalls = append(p.rollCalls, rollCall{leader, leader.Tenure.AskAll(), now})
 		}
 	}
 	if at, needed := p.pollAt(); needed && at <= now {
@@ -121,7 +121,7 @@ func (p *Prover) Wake() (at time.Duration, needed bool) {
 func (p *Prover) Advance() {
 	asOf := max(p.asOf, p.env.MostAgreed)
 	for _, call := range slices.Backward(p.rollCalls) {
-		if call.at > asOf && call.leader.Attests(call.stamp) {
+		if call.at > asOf && call.leader.Tenure.Attests(call.stamp) {
 			asOf = call.at
 		}
 	}

@@ -27,7 +27,7 @@ func (s *Schedule) chosenAway(choice wire.FollowUpChoice) []wire.Carried {
 	for _, d := range slices.Concat(s.departed.calls, s.departedOthers.calls) {
 		away = append(away, d.Carried)
 	}
-	wall, _ := s.leader.Wall()
+	wall, _ := s.leader.Clock.Wall()
 	away = slices.DeleteFunc(away, func(c wire.Carried) bool {
 		e := entry{FollowUp: c.FollowUp}
 		return e.Progress.Failed != (choice.State == wire.Failed) || choice.State == wire.Late && !e.late(wall) || choice.For != "" && !e.IsFor(choice.For)

@@ -14,7 +14,7 @@ const responseBytes = 64 << 10
 
 // Waiting counts the follow-ups on the shelf.
 func (s *Schedule) Waiting() wire.FollowUpCounts {
-	wall, _ := s.leader.Wall()
+	wall, _ := s.leader.Clock.Wall()
 	return wire.FollowUpCounts{Pending: s.index.pending.Len(), Late: s.index.late(wall), Failed: s.index.failed.Len()}
 }
 
@@ -90,7 +90,7 @@ func (s *Schedule) list(q wire.FollowUpQuery) (found []wire.Carried, more bool) 
 
 // matching has, by ID, a query's follow-ups that are here or have lately left.
 func (s *Schedule) matching(q wire.FollowUpQuery) iter.Seq[wire.Carried] {
-	wall, _ := s.leader.Wall()
+	wall, _ := s.leader.Clock.Wall()
 	return func(yield func(wire.Carried) bool) {
 		gone, chosen := s.departed.matching(q, wall), naming(q.Key)
 		for e := range s.inState(q.State, q.After) {
@@ -109,7 +109,7 @@ func (s *Schedule) matching(q wire.FollowUpQuery) iter.Seq[wire.Carried] {
 
 // inState has the follow-ups of a state whose IDs come after one, in that order.
 func (s *Schedule) inState(state wire.FollowUpState, after object.OpID) iter.Seq[*entry] {
-	wall, _ := s.leader.Wall()
+	wall, _ := s.leader.Clock.Wall()
 	return func(yield func(*entry) bool) {
 		first := withID(after, state)
 		s.index.treeOf(first).Ascend(&entry{FollowUp: first}, func(e *entry) (goOn bool) {

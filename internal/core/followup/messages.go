@@ -48,7 +48,7 @@ func (s *Schedule) takeTurn(a *attempt) (d Delivery, wanted bool) {
 	if s.closed {
 		return d, false
 	}
-	wall, known := s.leader.Wall()
+	wall, known := s.leader.Clock.Wall()
 	if !known || !s.proxy.Current() || !s.mayChange(a) {
 		s.end(a, lookAgain)
 		return d, false

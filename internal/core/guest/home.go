@@ -190,11 +190,11 @@ func (h *Home) send(l *lane, p *party) {
 	l.parties = append(l.parties, p)
 	h.leader.Do(shelf.Change{Lend: logged})
 	keys := logged.Keys()
-	h.leader.Union(keys)
+	h.leader.Courier.Union(keys)
 
 	to, m := h.router.Holder(l.host), h.message(l.host, p)
 	p.sentTo, p.leaders = to, 1
-	byCourier := h.leader.SendViaCourier(to, keys[0], m.Msgsize(), func(time.Duration) wire.Message { return m })
+	byCourier := h.leader.Courier.SendViaCourier(to, keys[0], m.Msgsize(), func(time.Duration) wire.Message { return m })
 	h.leader.OnCommit(custody.NewEntry, func() {
 		p.sentAt = h.env.Now
 		if !byCourier || h.router.Holder(l.host) != to {
@@ -240,7 +240,7 @@ func (h *Home) Resend() {
 				h.offer(l, p)
 			case p.sentAt != 0 && h.env.Now-p.sentAt > timeout && (i == 0 || l.heardAt > p.sentAt):
 				h.router.RefreshLeader(l.host)
-				h.leader.BackOffCouriers(holder)
+				h.leader.Courier.BackOffCouriers(holder)
 				h.offer(l, p)
 			}
 		}
@@ -281,7 +281,7 @@ func (h *Home) Lost(host object.ShelfID) {
 		}
 	}
 	l.parties = nil
-	h.leader.Abandon(host, keys)
+	h.leader.Handoff.Abandon(host, keys)
 	h.release(calls, nil)
 }
 
@@ -313,7 +313,7 @@ func (h *Home) back(l *lane, p *party, m *wire.Replies) {
 	var replies []shelf.Reply
 	if m != nil {
 		back.Cut, replies = m.Served.Cut, m.Served.Decode()
-		h.leader.Mark(back.Cut)
+		h.leader.Markers.Mark(back.Cut)
 		h.router.NoteRush(&wire.Answer{Shelf: m.Host, Holder: m.Holder, Rush: m.Rush})
 	}
 	h.leader.Unhurried(func() {
@@ -322,7 +322,7 @@ func (h *Home) back(l *lane, p *party, m *wire.Replies) {
 		}
 		h.leader.Do(shelf.Change{Back: back})
 		for _, c := range p.calls {
-			h.leader.Union(c.Keys) // even a declined guest's must not leave by express, or the next leader would find them pinned
+			h.leader.Courier.Union(c.Keys) // even a declined guest's must not leave by express, or the next leader would find them pinned
 		}
 	})
 	for i := range replies {

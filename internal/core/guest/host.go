@@ -89,7 +89,7 @@ func (h *Host) OnParty(m *wire.Party) {
 	h.serial++
 	a := arrival{Party: m, at: h.env.Now, serial: h.serial}
 	if h.runner.needsTimeChecked(m) {
-		a.stamp = h.leader.AskTime()
+		a.stamp = h.leader.Clock.AskTime()
 		h.timing = append(h.timing, a)
 	} else {
 		h.queue.push(a)
@@ -108,7 +108,7 @@ func (h *Host) repeat(kept *shelf.Served) {
 func (h *Host) message(served *shelf.Served) *wire.Replies {
 	return &wire.Replies{
 		Host: h.leader.ID(), Served: served, Holder: h.env.Self, Rush: h.runner.venue.Rush(),
-		Wall: h.leader.Time(), Permitted: h.leader.Permitted(), Revoked: h.leader.Draft.Revoked,
+		Wall: h.leader.Clock.Time(), Permitted: h.leader.Tenure.Permitted(), Revoked: h.leader.Draft.Revoked,
 	}
 }
 
@@ -149,7 +149,7 @@ func (h *Host) Start() {
 	h.round = h.env.Now
 	h.taken = slices.DeleteFunc(h.queue.take(h.taken, h.env.Scale.Of(roundGuests)), h.dropIfFenced)
 	for _, a := range h.taken {
-		h.leader.Mark(a.Cut)
+		h.leader.Markers.Mark(a.Cut)
 	}
 	if h.Running() {
 		h.runner.begin(h.taken)
@@ -187,7 +187,7 @@ func (h *Host) endBatch(answered int) {
 func (h *Host) endTiming() {
 	for len(h.timing) > 0 {
 		a := h.timing[0]
-		if _, checked := h.leader.WallSince(a.stamp); !checked && h.env.Now-a.at < timePatience {
+		if _, checked := h.leader.Clock.WallSince(a.stamp); !checked && h.env.Now-a.at < timePatience {
 			return
 		}
 		h.timing[0] = arrival{}
@@ -235,7 +235,7 @@ func (h *Host) reply(a arrival, answer *answer, keys []object.Key) {
 		}
 		return m
 	}
-	if len(keys) == 0 || !h.leader.SendViaCourier(h.router.Holder(a.Home), keys[0], m.Msgsize(), leaving) {
+	if len(keys) == 0 || !h.leader.Courier.SendViaCourier(h.router.Holder(a.Home), keys[0], m.Msgsize(), leaving) {
 		h.leader.OnCommit(custody.NewEntry, func() { h.env.Send(h.router.Holder(a.Home), leaving(h.env.Now)) })
 	}
 }

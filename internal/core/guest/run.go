@@ -153,7 +153,7 @@ func (r *runner) collect(parties []arrival) ([]answer, []object.Key) {
 		}
 	}
 	if len(r.keys) > 0 {
-		r.leader.Union(r.keys)
+		r.leader.Courier.Union(r.keys)
 	}
 	return r.answers, r.keys
 }
@@ -170,7 +170,7 @@ func (r *runner) begin(parties []arrival) {
 		var wall object.Millis
 		var checked bool
 		if a.stamp != 0 {
-			wall, checked = r.leader.WallSince(a.stamp)
+			wall, checked = r.leader.Clock.WallSince(a.stamp)
 		}
 		for i := range a.Guests {
 			r.admitted = append(r.admitted, open && r.add(&a.Guests[i], wall, checked))
@@ -294,7 +294,7 @@ func (r *runner) finish(a arrival, g *wire.Guest, uses []int, result *timeshare.
 		outcome.Versions = append(outcome.Versions, after.Version)
 	}
 	if len(fedHere)+len(fedAtHome) > 0 {
-		source := r.leader.Publication(g.Op.ID, g.Op.Call)
+		source := r.leader.Clock.Publication(g.Op.ID, g.Op.Call)
 		source.Pinned = fedAtHome
 		r.leader.Publish(source, fedHere)
 	}

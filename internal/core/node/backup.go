@@ -57,7 +57,7 @@ func (r *replicaSet) markIfDue() {
 	}
 	for _, s := range r.shelves {
 		if s.leads() {
-			s.leader.MarkIfDue(r.host.Wall)
+			s.leader.Markers.MarkIfDue(r.host.Wall)
 		}
 	}
 }

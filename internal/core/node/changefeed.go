@@ -116,8 +116,8 @@ func (n *Node) ProveFeedEnd(id object.ShelfID, done func(atlas.Version)) {
 		return
 	}
 	leader := s.leader
-	leader.AwaitExposed(func() {
-		if !leader.ReadBarrier(func() { done(versionKnowingTakers(n.env.View.Atlas, leader.Committed)) }) {
+	leader.Courier.AwaitExposed(func() {
+		if !leader.Tenure.ReadBarrier(func() { done(versionKnowingTakers(n.env.View.Atlas, leader.Committed)) }) {
 			done(0)
 		}
 	})

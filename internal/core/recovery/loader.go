@@ -55,7 +55,7 @@ func (l *Loader) Tick() {
 	if l.planner == nil {
 		l.beginPlan(inputs)
 	}
-	if room := l.leader.BulkRoom(l.leader.ID()); l.planner != nil && room > 0 && l.leader.MayLoad() {
+	if room := l.leader.Bulk.Room(l.leader.ID()); l.planner != nil && room > 0 && l.leader.Tenure.MayLoad() {
 		l.load(nextPart(l.leader.Draft, l.planner, l.reader, min(room, l.env.Scale.Of(partBytes))))
 	}
 	l.reader.ask()
@@ -114,7 +114,7 @@ func (l *Loader) load(part *shelf.Revival) {
 		return
 	}
 	l.leader.Do(shelf.Change{Revive: part})
-	l.leader.BulkSent(l.leader.ID(), part.Msgsize())
+	l.leader.Bulk.Sent(l.leader.ID(), part.Msgsize())
 	l.leader.OnCommit(custody.Urgent, func() {})
 }
 

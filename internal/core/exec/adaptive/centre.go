@@ -32,7 +32,7 @@ func (p *policy) contested(key object.Key) bool {
 // canSurrender reports whether the centre has lately answered. A parcel cannot be taken back, so
 // an object that was sent into a partial cut would be out of everybody's reach until that ended.
 func (p *policy) canSurrender(centre object.ShelfID) bool {
-	return p.Leader.CanGive(centre) && p.Router.Outages.InTouch(centre)
+	return p.Leader.Handoff.CanGive(centre) && p.Router.Outages.InTouch(centre)
 }
 
 // probeCentre keeps finding out whether the centre is within reach, so that a contested object need not wait for that.
@@ -50,7 +50,7 @@ func (p *policy) surrender(key object.Key, centre object.ShelfID) {
 	l.endAt(object.Place{Shelf: centre, Moves: o.Moves + 1})
 	p.loans[key] = l
 	p.Counts.Migrations++
-	p.Leader.Give(centre, p.forGood(key, centre))
+	p.Leader.Handoff.Give(centre, p.forGood(key, centre))
 }
 
 // recall asks the borrower of an object to surrender it, and lets those who wait for it here go on.

@@ -80,7 +80,7 @@ func (p *policy) Ask(want wire.Want, q *exec.Queue) *wire.Want {
 			want.With = append(want.With, key)
 		}
 	}
-	want.Heard, _ = p.Leader.Wall()
+	want.Heard, _ = p.Leader.Clock.Wall()
 	want.KnownMoves = max(q.Place.Moves, p.Router.Arrows.Place(want.Route.Key).Moves)
 	return &want
 }
