@@ -125,17 +125,17 @@ func play(ctx context.Context, driver *load.Driver, site *site, front *front, co
 		return nil, err
 	}
 	const lead = 200 * time.Millisecond
-	start, costs := driver.Now()+lead, make(chan []phaseCost, 1)
-	go func() { costs <- readPhases(ctx, time.Now().Add(lead), driver, site, config) }()
+	start, readings := driver.Now()+lead, make(chan []runner.Reading, 1)
+	go func() { readings <- readPhases(ctx, time.Now().Add(lead), driver, site, config) }()
 	front.playing.Store(true)
 	if err := driver.Play(ctx, start); err != nil {
 		return nil, err
 	}
 	phases := report.Phases(&config.Layout.Workload, slices.Concat(driver.Samples()...))
-	for i, cost := range <-costs {
+	for i, reading := range <-readings {
 		p := &phases[i]
-		p.Charge(cost.servers)
-		p.AppCPUUsPerOp = report.Figure(float64(cost.application.Microseconds()) / max(float64(p.AnsweredPerS)*p.Seconds, 1))
+		p.Charge(reading.Costs)
+		p.AppCPUUsPerOp = report.Figure(float64(reading.Application.Microseconds()) / max(float64(p.AnsweredPerS)*p.Seconds, 1))
 	}
 	if err := driver.Resolve(ctx); err != nil {
 		return nil, err
@@ -144,14 +144,8 @@ func play(ctx context.Context, driver *load.Driver, site *site, front *front, co
 	return phases, driver.Audit(ctx)
 }
 
-// phaseCost is what a baseline has used in one phase.
-type phaseCost struct {
-	servers     []report.Cost
-	application time.Duration // of this process
-}
-
-// readPhases measures that for each phase.
-func readPhases(ctx context.Context, start time.Time, driver *load.Driver, site *site, config Config) (phases []phaseCost) {
+// readPhases measures what a baseline does and uses in each phase. Its application is this process.
+func readPhases(ctx context.Context, start time.Time, driver *load.Driver, site *site, config Config) (phases []runner.Reading) {
 	if !fleet.Sleep(ctx, time.Until(start)) {
 		return nil
 	}
@@ -165,13 +159,13 @@ func readPhases(ctx context.Context, start time.Time, driver *load.Driver, site 
 		doneBefore, usedBefore, ownBefore := done, used, own
 		stolen := steal.Read()
 		done, used, own = driver.Progress(), site.usage(), clock.ProcessTime()
-		lately := runner.Reading{Phase: i, Progress: done, Costs: slices.Clone(used)}
+		lately := runner.Reading{Phase: i, Progress: done, Costs: slices.Clone(used), Application: own - ownBefore}
 		lately.Add(&doneBefore, -1)
 		for server := range used {
 			lately.Costs[server].CPU -= usedBefore[server].CPU
 			lately.Costs[server].Stolen = stolen
 		}
-		phases = append(phases, phaseCost{lately.Costs, own - ownBefore})
+		phases = append(phases, lately)
 		if config.PhaseEnded != nil {
 			config.PhaseEnded(lately)
 		}

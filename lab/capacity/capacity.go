@@ -83,6 +83,8 @@ type Step struct {
 	Rate        float64       `json:"rate"`
 	ServedPerS  report.Figure `json:"served_per_s"`
 	OpsPerCoreS report.Figure `json:"ops_per_core_s"` // by the processor time that they used
+	// OpsPerCoreSWithApp also counts the time of a peer's application.
+	OpsPerCoreSWithApp report.Figure `json:"ops_per_core_s_with_app"`
 	// Busy is the share of their cores that they used, and Stolen the share that the machine's host took.
 	Busy          report.Figure `json:"busy_share"`
 	Stolen        report.Figure `json:"stolen_share"`
@@ -156,7 +158,7 @@ func (s *Search) judge(r *runner.Reading) *Step {
 		Busy: report.Figure(used.Seconds() / stepSeconds / float64(s.Cores)), Stolen: report.Figure(stolen),
 		Failed: report.Figure(float64(r.Failed) / (served + float64(r.Failed))), Late: report.Figure(float64(r.Late) / served),
 		CheckoutP99Ms: report.Figure(r.Checkouts.P99Ms()), CheckoutsPerS: report.Figure(r.Checkouts.Count()) / stepSeconds,
-		CoresUsed: cores, Refusals: refusals,
+		CoresUsed: cores, Refusals: refusals, OpsPerCoreSWithApp: report.Figure(served / (used + r.Application).Seconds()),
 	}
 	step.Held = served >= leastServed*float64(r.Offered) && step.Failed <= mostFailed && step.CheckoutP99Ms <= cmp.Or(s.LongestP99Ms, usualP99Ms)
 	return step

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +46,13 @@ func TestTheSearchOutlastsAHiccupAndEndsAtTheLastStepThatHeld(t *testing.T) {
 		if err != nil || r.Saturated.Rate != 1974 || len(r.Steps) != 10 || !strings.HasPrefix(r.String(), "saturated at 1974 a second: 10000 operations") {
 			t.Errorf("%s: %v, %+v", name, err, r)
 		}
+	}
+}
+
+func TestAPeersApplicationCountsInOneFigureOfTwo(t *testing.T) {
+	r, err := climb(t, func(_ float64, r *runner.Reading) { r.Application = 3 * r.Costs[0].CPU })
+	if err != nil || math.Round(float64(r.Saturated.OpsPerCoreS)) != 10000 || math.Round(float64(r.Saturated.OpsPerCoreSWithApp)) != 2500 {
+		t.Errorf("%v, %+v", err, r)
 	}
 }
 

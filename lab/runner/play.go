@@ -89,7 +89,7 @@ func (c *runner) measure(ctx, playing context.Context, start time.Time) {
 				c.warn("%d machines did not report their costs at %v", silent, c.Layout.Start(i))
 			}
 			if i > 0 && c.PhaseEnded != nil {
-				c.PhaseEnded(Reading{i - 1, lately, readings[i]})
+				c.PhaseEnded(Reading{Phase: i - 1, Progress: lately, Costs: readings[i]})
 			}
 		})
 	}
@@ -102,6 +102,8 @@ type Reading struct {
 	Phase int // from 0
 	load.Progress
 	Costs []report.Cost
+	// Application is the processor time of a peer's application, which Costs leave out. Fletch has none.
+	Application time.Duration
 }
 
 // progressSince asks the generators at once, if anybody wants readings, and brings before up to date.

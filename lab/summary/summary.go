@@ -25,6 +25,7 @@ const (
 type Column string
 
 // Waits are in milliseconds, and those of all checkouts unless a class is named.
+// A peer's processor time is that of its servers, unless its application is named.
 const (
 	Checked     Column = "checked"
 	Unanswered  Column = "unanswered"
@@ -33,23 +34,26 @@ const (
 	P50         Column = "p50"
 	P99         Column = "p99"
 	Longest     Column = "max"
+	RegionalP50 Column = "regional_p50"
 	RegionalP99 Column = "regional_p99"
 	RemoteP99   Column = "remote_p99"
 	SaleP99     Column = "sale_p99"
 	ReadP50     Column = "regional_read_p50"
 	CPU         Column = "cpu_us_per_op"
+	CPUWithApp  Column = "cpu_us_with_app"
 	SaleWrites  Column = "sale_writes_per_s"
 	Throttled   Column = "throttled_429"
 	LateP99     Column = "generator_late_p99"
 	Stolen      Column = "stolen_percent"
-	// Only a search for capacity has these two.
-	Saturated   Column = "saturated_per_s"
-	OpsPerCoreS Column = "ops_per_core_s"
+	// Only a search for capacity has these three.
+	Saturated          Column = "saturated_per_s"
+	OpsPerCoreS        Column = "ops_per_core_s"
+	OpsPerCoreSWithApp Column = "ops_per_core_s_with_app"
 )
 
 var columns = []Column{
-	Checked, Unanswered, Warnings, Answered, P50, P99, Longest, RegionalP99, RemoteP99, SaleP99, ReadP50,
-	CPU, SaleWrites, Throttled, LateP99, Stolen, Saturated, OpsPerCoreS,
+	Checked, Unanswered, Warnings, Answered, P50, P99, Longest, RegionalP50, RegionalP99, RemoteP99, SaleP99, ReadP50,
+	CPU, CPUWithApp, SaleWrites, Throttled, LateP99, Stolen, Saturated, OpsPerCoreS, OpsPerCoreSWithApp,
 }
 
 // Row is one run of one system.
@@ -87,7 +91,7 @@ func OfComparison(name string, c *baselines.Comparison, phase int) (rows []Row) 
 func OfCapacity(name, system string, c *capacity.Result) Row {
 	row := Row{name, system, Unchecked, map[Column]report.Figure{
 		Warnings: report.Figure(len(c.Doubts)), Stolen: 100 * c.Saturated.Stolen,
-		Saturated: report.Figure(c.Saturated.Rate), OpsPerCoreS: c.Saturated.OpsPerCoreS,
+		Saturated: report.Figure(c.Saturated.Rate), OpsPerCoreS: c.Saturated.OpsPerCoreS, OpsPerCoreSWithApp: c.Saturated.OpsPerCoreSWithApp,
 	}}
 	if c.Check != nil {
 		row.addCheck(c.Check)
@@ -112,7 +116,8 @@ func (row *Row) addCheck(r *report.Report) {
 
 func (row *Row) addPhase(p *report.Phase) {
 	f := row.Figures
-	f[Answered], f[CPU], f[Throttled] = p.AnsweredPerS, p.CPUUsPerOp, report.Figure(p.Throttled)
+	f[Answered], f[Throttled] = p.AnsweredPerS, report.Figure(p.Throttled)
+	f[CPU], f[CPUWithApp] = p.CPUUsPerOp, p.CPUUsPerOp+p.AppCPUUsPerOp
 	f[P50], f[P99], f[Longest] = p.CheckoutP50Ms, p.CheckoutP99Ms, p.CheckoutMaxMs
 	f[LateP99], f[Stolen] = p.Lateness.P99, 100*p.StolenShare.Max
 	checkouts := map[string]Column{"regional_checkout": RegionalP99, "remote_checkout": RemoteP99, "sale_checkout": SaleP99}
@@ -120,7 +125,10 @@ func (row *Row) addPhase(p *report.Phase) {
 		if column, found := checkouts[name]; found {
 			f[column] = class.P99Ms
 		}
-		if name == "regional_read" {
+		switch name {
+		case "regional_checkout":
+			f[RegionalP50] = class.P50Ms
+		case "regional_read":
 			f[ReadP50] = class.P50Ms
 		}
 		if strings.HasPrefix(name, "sale_") {
