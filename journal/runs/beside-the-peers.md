@@ -25,7 +25,7 @@ Doubling the simulator's costs gave only 207 there, so we suspect waits for a pr
 The peers' reports used to show no stolen time because nothing measured it. And in runs this short no hold expired, so all systems now have holds of 5 s.
 
 ## Measured
-[The rows and commands](../../reports/README.md#one-machinecsv) are of d5a9377. Every history that was checked passed, and no operation in them went unanswered.
+[The rows and commands](reports/d5a9377/README.md#one-machinecsv) are of d5a9377. Every history that was checked passed, and no operation in them went unanswered.
 
 | Rounds 1, 2, 3 | Fletch | The best peer | Goal |
 |---|---|---|---|

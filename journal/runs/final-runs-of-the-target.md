@@ -20,7 +20,7 @@ These cost 134 core-hours. [Their reports](reports/first-runs) are with the firs
 | `churn`, 400 machines of one core | 3a118a58 | 474 | 0 | 10%, 73% |
 
 ## The final runs, of d5a93777
-[Performance](../../docs/performance.md) has their figures. `brownout` and `crash-waves` met their goals. `peak` missed its 220 ms, on hosts that were not quiet.
+[Their reports](reports/d5a9377/README.md#the-runs-on-400-proxies) have their figures. `brownout` and `crash-waves` met their goals. `peak` missed its 220 ms, on hosts that were not quiet.
 
 **`record-sale` is still not carried.** The first holder made 14,700, 12,700 and 17,700 writes a second, with a full thread. Among 200 proxies it had made all 18,000 at 71%. We do not know how much of that difference is the machines'.
 

@@ -86,7 +86,7 @@ func played(p99 report.Figure, args ...string) *report.Report {
 	r.Run.Args = append([]string{"node"}, args...)
 	r.Phases = []report.Phase{
 		{Seconds: 3, CheckoutP99Ms: p99, Timeline: report.Timeline{CheckoutP99Ms: []report.Figure{200, p99, 200}}},
-		{Seconds: 2, CheckoutP99Ms: 200},
+		{Seconds: 2, CheckoutP99Ms: 200, StolenShare: report.Spread{Median: 0.07, Max: 0.4}},
 	}
 	r.Faults = []report.Fault{{Do: "kill", Aim: "random:10%", AtMs: 1000, StallMs: p99}}
 	return r
@@ -116,12 +116,12 @@ func TestThePageHasTheWorstOfEveryRun(t *testing.T) {
 		"reports/notes.txt":               {Data: []byte("a summary")},
 	}, map[string][]string{
 		PagePath: {
-			"| churn-400 | 1,600 | 200 | 0 | **Missed:** longest stall, ms: **1,600**, goal 1,500 | [run 1](../reports/churn-400-1.json), ",
-			"paused | failed (700; 300; none) | failed (200; 200; none) | failed (0; 3,000; none) | **Missed:** ",
+			"| churn-400 | 1,600 | 200 | 0 | 7; 40 | **Missed:** longest stall, ms: **1,600**, goal 1,500 | [run 1](../reports/churn-400-1.json), ",
+			"paused | failed (700; 300; none) | failed (200; 200; none) | failed (0; 3,000; none) | 7; 40 | **Missed:** ",
 			"[run 3](../reports/brownout-400-3.json) (**failed**); new, 5 s |",
 			"stutter-400-1.json) (**collapsed 14 s before its first fault**);",
-			"| holder-loss-400 | 900 | 200 | 0 | Met: longest stall, ms: 900, goal 1,500 | ", "; new, 5 s, without TLS |",
-			"without faults, ms: 200, goal 1,000<br>checkout p99 in a phase with faults, ms: 1,600, goal 3,000",
+			"| holder-loss-400 | 900 | 200 | 0 | 7; 40 | Met: longest stall, ms: 900, goal 1,500 | ", "; new, 5 s, without TLS |",
+			"without faults, ms: 200, goal 500<br>checkout p99 in a phase with faults, ms: 1,600, goal 3,000",
 			"| churn-400-before | 8,888 |", "**simulated**, --scale 0.1 |", "| 200 ms | 250 ms |", "[notes](../reports/notes.txt)",
 		},
 		PlotsPath + "/brownout-400.svg":    {">brownout-400-2, commit new<"},
@@ -145,7 +145,7 @@ func TestAPeerThatWinsIsBoldAndAWrongSystemHasNoSpeed(t *testing.T) {
 		"reports/capacity-1.json":  file(t, capacity.Result{Saturated: capacity.Step{OpsPerCoreS: 5000}, Check: played(1), Doubts: []string{"late"}}),
 		"reports/capacity-2.json":  file(t, capacity.Result{Saturated: capacity.Step{OpsPerCoreS: 777}, Check: wrong}),
 	}, map[string][]string{PagePath: {
-		"operation, µs | 200 | **150** | 900 | failed | failed |", "capacity-1.json) | 5,000 | new; late |", "capacity-2.json) | **failed** |",
+		"µs an operation | 100–200 | **120–150** | 900 | failed | failed |", "capacity-1.json) | 5,000 | new; late |", "capacity-2.json) | **failed** |",
 	}})
 }
 
@@ -159,6 +159,7 @@ func TestSummariesShowEachSystemsWorstRunAndWhatWasNotChecked(t *testing.T) {
 		row("trial-1", "rival", summary.Unchecked, 600, 1), row("trial-1", "wrong", summary.Failed, 999, 0),
 	}))
 	expectMade(t, fstest.MapFS{"reports/series.csv": {Data: text.Bytes()}, "reports/seats.csv": {Data: []byte("seat\n1\n")}}, map[string][]string{PagePath: {
-		"(../reports/series.csv)) | operations a second | 500 | **600** (not checked) | failed |", "host, % | 15.0 | 1.00 | failed |", "[seats](../reports/seats.csv)",
+		"(../reports/series.csv)) | fletch | rival | wrong |", "| Operations a second | 500–900 | **600** (not checked) | failed |",
+		"Stolen, % | 0–15 | 1 | failed |", "[seats](../reports/seats.csv)",
 	}})
 }

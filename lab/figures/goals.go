@@ -194,7 +194,7 @@ func minute(n int) int { return n + 1 }
 
 // furtherGoals are those that the series for bad days does not judge. They go by the names of runs, since several play the same workload.
 var furtherGoals = []goal{
-	{workload: "record-sale", text: "checkout p99 in a phase without faults, ms", figure: highestWhere(false, checkoutP99), limit: 1000},
+	{workload: "record-sale", text: "checkout p99 in a phase without faults, ms", figure: highestWhere(false, checkoutP99), limit: 500},
 	{workload: "record-sale", text: "checkout p99 in a phase with faults, ms", figure: highestWhere(true, checkoutP99), limit: 3000},
 	{workload: "record-sale", text: longest, figure: highest(checkoutMax), limit: 10_000},
 	{workload: "record-sale", text: "operations never answered", figure: unanswered},

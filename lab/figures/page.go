@@ -80,7 +80,7 @@ func (p *page) Trials() string {
 			rows = append(rows, append([]string{p.title(name)}, t.cells()...))
 		}
 	}
-	return table([]string{"What is played", "p99 in its worst phase, ms", "In its last", "Never answered", "Goals", "Runs"}, rows)
+	return table([]string{"What is played", "p99 in its worst phase, ms", "In its last", "Never answered", "Stolen, %", "Goals", "Runs"}, rows)
 }
 
 // Plot draws the worst run of a trial, second by second.

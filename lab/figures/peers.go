@@ -22,56 +22,77 @@ type yardstick struct {
 }
 
 var yardsticks = []yardstick{
-	{summary.P99, goal{text: "**all checkouts, p99 ms**"}},
-	{summary.P50, goal{text: "their median"}},
-	{summary.RegionalP99, goal{text: "regional checkouts, p99"}},
-	{summary.RemoteP99, goal{text: "remote checkouts, p99"}},
-	{summary.ReadP50, goal{text: "regional reads, median"}},
-	{summary.CPU, goal{text: "processor time for an operation, µs"}},
-	{summary.SaleWrites, goal{text: "sales' writes a second", atLeast: true}},
-	{summary.Saturated, goal{text: "operations a second", atLeast: true}},
-	{summary.OpsPerCoreS, goal{text: "for each core-second used", atLeast: true}},
-	{summary.Unanswered, goal{text: "never answered"}},
-	{summary.Stolen, goal{text: "time stolen by the host, %", remark: true}},
-	{summary.Warnings, goal{text: "warnings about the measurement", remark: true}},
+	{summary.P99, goal{text: "**All checkouts, p99 ms**"}},
+	{summary.P50, goal{text: "Their median"}},
+	{summary.RegionalP99, goal{text: "Regional checkouts, p99"}},
+	{summary.RegionalP50, goal{text: "Their median"}},
+	{summary.RemoteP99, goal{text: "Remote checkouts, p99"}},
+	{summary.ReadP50, goal{text: "Regional reads, median"}},
+	{summary.CPU, goal{text: "CPU µs an operation"}},
+	{summary.CPUWithApp, goal{text: "With the application"}},
+	{summary.SaleWrites, goal{text: "Sales' writes a second", atLeast: true}},
+	{summary.Saturated, goal{text: "Operations a second", atLeast: true}},
+	{summary.OpsPerCoreS, goal{text: "For each core-second used", atLeast: true}},
+	{summary.OpsPerCoreSWithApp, goal{text: "With the application", atLeast: true}},
+	{summary.Unanswered, goal{text: "Never answered"}},
+	{summary.Stolen, goal{text: "Stolen, %", remark: true}},
+	{summary.Warnings, goal{text: "The lab's warnings", remark: true}},
 }
 
-// worst is a system's worst figure, if any of its runs has one.
-func (y yardstick) worst(runs []Summary) (worst report.Figure, measured bool) {
+// span is the lowest and the highest figure of a system's runs.
+type span struct{ low, high report.Figure }
+
+func (s span) String() string {
+	words := func(f report.Figure) string { return strings.TrimSuffix(strings.TrimSuffix(number(f), ".00"), ".0") }
+	return strings.Join(distinct([]string{words(s.low), words(s.high)}), "–")
+}
+
+func (y yardstick) span(runs []Summary) (s span, measured bool) {
+	var figures []report.Figure
 	for _, r := range runs {
-		if figure, has := r.Figures[y.column]; has && (!measured || y.missedBy(figure, worst)) {
-			worst, measured = figure, true
+		if figure, has := r.Figures[y.column]; has {
+			figures = append(figures, figure)
 		}
 	}
-	return worst, measured
+	if len(figures) == 0 {
+		return span{}, false
+	}
+	return span{slices.Min(figures), slices.Max(figures)}, true
+}
+
+func (y yardstick) worst(s span) report.Figure {
+	if y.atLeast {
+		return s.low
+	}
+	return s.high
 }
 
 func hasVerdict(runs []Summary, verdict summary.Verdict) bool {
 	return slices.ContainsFunc(runs, func(r Summary) bool { return r.Verdict == verdict })
 }
 
-// cells has each system's worst figure, in bold if that is better than Fletch's. It is nil if none is above zero.
+// cells has each system's span, in bold if its worst is better than Fletch's. It is nil if no figure is above zero.
 func (y yardstick) cells(bySystem map[string][]Summary, systems []string) (cells []string) {
-	ours, played := y.worst(bySystem[baselines.Fletch])
+	ours, played := y.span(bySystem[baselines.Fletch])
 	telling := false
 	for _, system := range systems {
 		runs := bySystem[system]
-		theirs, measured := y.worst(runs)
-		cell, failed := number(theirs), hasVerdict(runs, summary.Failed)
+		theirs, measured := y.span(runs)
+		cell, failed := theirs.String(), hasVerdict(runs, summary.Failed)
 		switch {
 		case failed:
 			cell = "failed"
 		case !measured:
 			cell = ""
 		case y.remark:
-		case played && !theirs.IsEndless() && y.missedBy(ours, theirs):
+		case played && !y.worst(theirs).IsEndless() && y.missedBy(y.worst(ours), y.worst(theirs)):
 			cell = "**" + cell + "**"
 		}
 		if measured && !y.remark && !failed && !hasVerdict(runs, summary.OK) {
 			cell += " (not checked)"
 		}
 		cells = append(cells, cell)
-		telling = telling || theirs > 0 || failed && y.column == summary.Unanswered
+		telling = telling || theirs.high > 0 || failed && y.column == summary.Unanswered
 	}
 	if !telling {
 		return nil
@@ -79,40 +100,43 @@ func (y yardstick) cells(bySystem map[string][]Summary, systems []string) (cells
 	return cells
 }
 
-// Peers is a table of all comparisons and summaries, with a column for each system.
+// Peers has a table for each name among the comparisons and summaries, with a column for each system that played.
 func (p *page) Peers() string {
 	all := slices.Clone(p.Summaries)
 	for _, c := range p.Comparisons {
 		all = append(all, summariesIn(c.File, summary.OfComparison(c.Name, c.Comparison, last))...)
 	}
-	systems, trials := []string{baselines.Fletch}, slices.Clone(p.called)
+	trials := slices.Clone(p.called)
 	for _, r := range all {
-		systems, trials = append(systems, r.System), append(trials, r.trial())
+		trials = append(trials, r.trial())
 	}
-	systems = distinct(systems)
-	var rows [][]string
+	var tables []string
 	for _, name := range distinct(trials) {
-		runs := slices.DeleteFunc(slices.Clone(all), func(r Summary) bool { return r.trial() != name })
-		rows = append(rows, besideEachOther(p.title(name), runs, systems)...)
+		if runs := slices.DeleteFunc(slices.Clone(all), func(r Summary) bool { return r.trial() != name }); len(runs) > 0 {
+			tables = append(tables, besideEachOther(p.title(name), runs))
+		}
 	}
-	return table(append([]string{"What is played", ""}, systems...), rows)
+	return strings.Join(tables, "\n")
 }
 
-func besideEachOther(title string, runs []Summary, systems []string) (rows [][]string) {
+func besideEachOther(title string, runs []Summary) string {
 	bySystem := map[string][]Summary{}
+	systems := []string{baselines.Fletch}
 	var links []string
 	for _, r := range runs {
 		bySystem[r.System] = append(bySystem[r.System], r)
+		systems = append(systems, r.System)
 		links = append(links, r.file.link(r.file.Name))
 	}
-	title += " (" + strings.Join(distinct(links), ", ") + ")"
+	systems = distinct(systems)
+	var rows [][]string
 	for _, y := range yardsticks {
 		if cells := y.cells(bySystem, systems); cells != nil {
-			rows = append(rows, append([]string{title, y.text}, cells...))
-			title = ""
+			rows = append(rows, append([]string{y.text}, cells...))
 		}
 	}
-	return rows
+	title += " (" + strings.Join(distinct(links), ", ") + ")"
+	return table(append([]string{title}, systems...), rows)
 }
 
 // Capacity is a table of all searches for a core's capacity. One whose check failed has no speed.

@@ -1,5 +1,5 @@
 // Package figures makes docs/performance.md from the series in reports/. It promises that every file
-// there shows on the page, however bad its figures; that each figure is the worst of its runs; and
+// there shows on the page, however bad its figures; that each figure shows the worst of its runs; and
 // that the same files always give the same bytes.
 package figures
 

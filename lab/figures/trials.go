@@ -100,7 +100,19 @@ func (rs Runs) commits() (commits []string) {
 // cells are the trial's in the table of all.
 func (t *trial) cells() []string {
 	lost := t.worst(goal{figure: neverAnswered}, func(n report.Figure) string { return whole(int(n)) })
-	return []string{t.worstOf(highest(checkoutP99)), t.worstOf(in(last, checkoutP99)), lost, t.goalsCell(), t.source()}
+	return []string{t.worstOf(highest(checkoutP99)), t.worstOf(in(last, checkoutP99)), lost, t.stolen(), t.goalsCell(), t.source()}
+}
+
+// stolen is the most of their time that hosts took from the median machine and from the worst, in any phase of any run.
+func (rs Runs) stolen() string {
+	var median, most report.Figure
+	for _, r := range rs {
+		for i := range r.Phases {
+			median = max(median, r.Phases[i].StolenShare.Median)
+			most = max(most, r.Phases[i].StolenShare.Max)
+		}
+	}
+	return fmt.Sprintf("%.0f; %.0f", 100*float64(median), 100*float64(most))
 }
 
 func neverAnswered(r *report.Report) (n report.Figure) {
@@ -224,10 +236,7 @@ func (p *page) Machines() string {
 }
 
 func (rs Runs) machines() string {
-	var (
-		fleets       []string
-		median, most report.Figure
-	)
+	var fleets []string
 	for _, r := range rs {
 		for _, fleet := range r.Run.ProxyMachines {
 			fleets = append(fleets, fmt.Sprintf("%s proxies on %d machines of %d cores", whole(r.Size()), fleet.Count, fleet.Cores))
@@ -235,14 +244,8 @@ func (rs Runs) machines() string {
 		if r.Run.ProxyMachines == nil {
 			fleets = append(fleets, fmt.Sprintf("%s proxies on one machine of %d cores", whole(r.Size()), r.Run.Machine.Cores))
 		}
-		median = max(median, highest(func(p *report.Phase) report.Figure { return p.StolenShare.Median })(r.Report))
-		most = max(most, highest(func(p *report.Phase) report.Figure { return p.StolenShare.Max })(r.Report))
 	}
-	text := strings.ReplaceAll(strings.Join(distinct(fleets), ", or "), " 1 cores", " one core")
-	if most > 0 {
-		text += fmt.Sprintf(". Their hosts took up to %.0f%% of the median machine's time, and %.0f%% of the worst one's", 100*float64(median), 100*float64(most))
-	}
-	return text
+	return strings.ReplaceAll(strings.Join(distinct(fleets), ", or "), " 1 cores", " one core")
 }
 
 // distinct keeps the first of each.
