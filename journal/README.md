@@ -28,7 +28,7 @@ Read these first. Most of the rest follows from them.
 ## Bugs
 Each bug that has been found since 52a7f88 has a file in [bugs/](bugs), and `make bugs` lists them with their states. A review of 52a7f88 found those up to 85.
 Testers and the fixing found those from 100 on. [early-bugs](bugs/early-bugs.md) has the earlier ones, and the README describes [those that are open](../README.md#known-issues).
-[what-correctness-cost](runs/what-correctness-cost.md) measures their fixes together. [changed-tests](changed-tests.md) says which tests have changed, and what each no longer demands. [earlier-releases](earlier-releases.md) lists every change of the first three releases.
+[what-correctness-cost](runs/what-correctness-cost.md) measures their fixes together. [changed-tests](changed-tests.md) says which tests have changed, and what each no longer demands. [earlier-releases](earlier-releases.md) lists every change of each release.
 
 ## Where it began, and where it stands
 Measurements are in [runs/](runs).

@@ -1,6 +1,40 @@
-# Every change of the first three releases
+# Every change of each release
 
 [The changelog](../CHANGELOG.md) has each release's upgrade steps and main changes. These are the whole lists, as they were written at the time.
+
+## 0.4.0
+### Changed
+- A sale whose holder is too slow keeps selling what that can. Its objects stay together, and do not move soon after a failover.
+- A token with the scope `deploy` installs one module, which is [confined](../docs/security.md#a-teams-own-module) to its prefixes.
+- A stranded shelf whose holder runs no longer stops its neighbours, and a restore over narrow links changes no leader. Both need cluster version 4.
+- Proxies that share too few cores keep serving in an overload. A full proxy gives later turns in `Retry-After`.
+- With two proxies in a region, a write takes half as long. At version 4 such a shelf has one voter in the nearest region, and two in the next.
+- A proxy spaces its rounds for a wait for processors only on a machine without idle time. `fletch_core_paced_seconds_total` shows it.
+- Procedures take about half the time, and a change to a large value a sixth.
+- Balancers and services can send operations by [HTTP/2](../docs/balancers.md#http2-to-a-proxy). A command's new connection goes before a crowd's. Up to four times as many users' tokens are remembered.
+- A killed voter is replaced within about 1.2 s, or 1.7 s if the atlas's leader died too, so fewer deaths add up.
+- `fletch status`, `try --time` and the metrics show a procedure's processor time, and timing tells `queue` from `travel`. `revert --written-by` takes a procedure. A `GET` with its own ETag gets 304. The packages have the manual.
+- [`fletch each`](../docs/jobs.md) calls a procedure once for every key with a prefix. `fletch archive` and `unarchive` move values to PostgreSQL and back. A page of a listing can have 10,000 keys, and the clients' `keys` ask for that.
+- `fletch confirm-disk --all` reviews and confirms the disks of [the whole cluster](../docs/recovery.md#a-voter-has-merely-restarted). Each confirmation first asks the running proxies whether a disk is old.
+- A proxy with many objects starts sooner.
+- From cluster version 4, one event takes about 2.2 times the writes, as [guests](../docs/modelling.md#a-large-sale), and its holder sends a quarter of the bytes. Its other writes, and all before `raise-version 4`, reach three tenths less than before, so raise it before a large sale. The two metrics of speculation are gone.
+- Checkouts and reads wait less for disks, and take less processor time. From version 4, `store/synced` has the latest writes.
+- Only a last resort [fills a proxy](../docs/operations.md#memory) beyond its share, and a nearly full one gives replicas to any neighbour with room. A leave that would have writes refused waits, and a restart by SIGTERM copies no replica.
+- A slow request is no longer sent again after 0.8 s, but on news of a loss, or after 2 s. The clients send no copy for 3 s while their proxy shows life.
+- A full proxy keeps selling through a surge. [Its gate](../docs/overload.md#the-gate) serves first attempts before retries, and a checkout has its priority even with a new JWT. While a neighbour has room, those whom it refuses get 503 and not 429.
+- `erase` names each key as deleted or absent. With `--wait` it then restarts the proxies in turn, so that no memory has the values. `--no-restart` skips that.
+
+### Safety
+- A read just after a feed's change no longer shows the value before it.
+- No wrong clock lets an old disk serve a value that this release has erased. An erasure never hides a later write.
+- `revert` and `history` count `--since 2h` by the cluster's clock, and `revert` refuses a date if this machine's differs. A feed's start from a time allows for the consumer's clock, and gets a gap if the cluster's has since stepped forward.
+- A feed that is read at a follower gets the last write, though reads of its shelf go on.
+- The clients call no write `refused` that a hidden balancer has run, once all proxies are upgraded.
+- Voters that are restored from copied files stop, even if no other proxy knows of a later write.
+- A follower loses no lines when its file is rotated. No command takes a remote place for a path. A backup fails if its files are moved meanwhile.
+- A watch shows a replaced cluster's value, and a paused tab catches up. Two restores no longer share versions.
+- An import names each line that it skips, and refuses UTF-8 under another `--encoding`.
+- From version 4, restored disks leave one copy of an object that had moved. Restarted voters that waited through a `fletch recover` need `confirm-disk`, or a recovery too.
 
 ## 86c36ac3
 ### Fixed

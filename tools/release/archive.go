@@ -11,10 +11,10 @@ import (
 	"strings"
 )
 
-// documents returns what goes with the program in an archive or a package: its notices, the
-// changelog, and all that git has in deploy/ but for tests and the package's scripts.
+// documents returns what goes with the program in an archive or a package: its notices, the README, the
+// manual, the changelog, and all that git has in deploy/ but for tests and the package's scripts.
 func documents(p *program) ([]file, error) {
-	listed, err := run(repository, nil, "git", "ls-files", "CHANGELOG.md", "SECURITY.md", "docs/*.md", "deploy", ":!deploy/debian", ":!*_test.*")
+	listed, err := run(repository, nil, "git", "ls-files", "README.md", "CHANGELOG.md", "SECURITY.md", "docs/*.md", "deploy", ":!deploy/debian", ":!*_test.*")
 	if err != nil {
 		return nil, err
 	}
