@@ -13,6 +13,7 @@ func TestFloodsOfCallsCostOnlyTime(t *testing.T) {
 		t.Skip("make test-all runs this")
 	}
 	t.Parallel()
+	throttled, deferred := 0, 0
 	for seed := range *floodSeeds {
 		plan := small(seed)
 		plan.Load.Floods = 3
@@ -21,5 +22,10 @@ func TestFloodsOfCallsCostOnlyTime(t *testing.T) {
 		if result.Err != nil {
 			t.Errorf("seed %d: %v", seed, result.Err)
 		}
+		throttled += result.Throttled
+		deferred += result.Deferred
+	}
+	if throttled == 0 || deferred == 0 {
+		t.Errorf("%d attempts met a full holder, and %d calls waited for their turn. Both should have happened", throttled, deferred)
 	}
 }

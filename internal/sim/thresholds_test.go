@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/shelf"
 )
 
 func TestAboutAThirdOfTheSeedsLowerTheThresholds(t *testing.T) {
@@ -20,15 +23,29 @@ func TestAboutAThirdOfTheSeedsLowerTheThresholds(t *testing.T) {
 
 func TestCheckoutsInClumpsSurviveFaults(t *testing.T) {
 	t.Parallel()
+	var lent, guests, throttled int
+	count := func(_ object.ShelfID, entry shelf.Entry) {
+		for _, change := range entry {
+			if give := change.Give; give != nil && len(give.Objects) > 0 && give.Objects[0].Home != 0 {
+				lent++
+			}
+		}
+	}
 	for seed := range uint64(4) {
 		plan := Plan{
-			Options: Options{Seed: seed, Regions: 6, Proxies: 2, Thresholds: Thresholds{Power: 0.45, Share: 1}},
+			Options: Options{Seed: seed, Regions: 6, Proxies: 2, Thresholds: Thresholds{Power: 0.45, Share: 1}, OnCommit: count},
 			Load:    Load{Keys: 2, Checkouts: 600, Twins: 0.3},
 			Length:  5 * time.Second, Faults: []Fault{"crash", "step-aside", "noise"}, Gap: 2 * time.Second, Longest: time.Second,
 		}
-		if result := Run(plan); result.Err != nil {
+		result := Run(plan)
+		if result.Err != nil {
 			t.Errorf("seed %d: %v", seed, result.Err)
 		}
+		guests += result.Guests
+		throttled += result.Throttled
+	}
+	if lent == 0 || guests == 0 || throttled == 0 {
+		t.Errorf("%d carts were lent, %d calls were guests, and %d attempts met a full holder. All should have happened", lent, guests, throttled)
 	}
 }
 

@@ -38,7 +38,10 @@ func TestACostlyCallThatIsStoppedInABacklogStillRuns(t *testing.T) {
 		var calls []*story.Pending
 		for i := range each {
 			steps := "0"
-			if i%50 == 49 {
+			switch i % 50 {
+			case 24: // it uses up the time that costly calls may take at once
+				steps = "45000"
+			case 49:
 				steps = "20000"
 			}
 			calls = append(calls, s.Submit(origins[i%len(origins)].Name, s.Call("slowly", "add", []object.Key{key}, nil, []byte(steps))))
@@ -48,5 +51,8 @@ func TestACostlyCallThatIsStoppedInABacklogStillRuns(t *testing.T) {
 		held.Deliver(s) // all at once
 		s.Finish(calls...)
 		s.Expect(holder.Name, key, strconv.Itoa(each))
+		if holder.Core().Stats().Deferred == 0 {
+			t.Errorf("%s has stopped no call", holder.Name)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/format"
+	"github.com/halden-market/fletch/internal/core/guest"
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
@@ -26,6 +27,7 @@ type swamped struct {
 	block, cart object.Key
 	crowdAt     string
 	over        bool
+	largeCarts  bool // too large for a guest
 }
 
 // runSwamped plays a story both with guests and with visits.
@@ -33,13 +35,24 @@ func runSwamped(t *testing.T, play func(s *swamped)) {
 	t.Helper()
 	t.Parallel()
 	t.Run("guests", func(t *testing.T) { runSwampedAt(t, format.Newest, play) })
-	t.Run("visits", func(t *testing.T) { runVisited(t, play) })
+	t.Run("visits", func(t *testing.T) { runSwampedAt(t, wire.GuestsSince-1, play) })
 }
 
-// runVisited plays it at the last cluster version without guests, so that calls visit as transactions do.
+// runVisited plays it in both ways in which calls visit, as transactions do.
 func runVisited(t *testing.T, play func(s *swamped)) {
 	t.Helper()
-	runSwampedAt(t, wire.GuestsSince-1, play)
+	t.Parallel()
+	t.Run("before guests", func(t *testing.T) { runSwampedAt(t, wire.GuestsSince-1, play) })
+	t.Run("large carts", func(t *testing.T) {
+		runSwampedAt(t, format.Newest, func(s *swamped) {
+			s.largeCarts = true
+			s.cart = s.newCart()
+			play(s)
+			if guests := s.GuestsRun(); guests > 0 {
+				t.Errorf("%d calls have been guests", guests)
+			}
+		})
+	})
 }
 
 func runSwampedAt(t *testing.T, version format.Version, play func(s *swamped)) {
@@ -63,6 +76,28 @@ func runSwampedAt(t *testing.T, version format.Version, play func(s *swamped)) {
 	})
 }
 
+func (s *swamped) newCart() object.Key {
+	cart := s.Create(shopper)
+	if s.largeCarts {
+		s.MustPut(shopper, cart, filler("x", guest.LargestValue+100))
+	}
+	return cart
+}
+
+// expectRuns demands that the sale's holder has run so many calls of holds.expire.
+func (s *swamped) expectRuns(want uint64) {
+	s.T.Helper()
+	var runs uint64
+	for _, p := range s.Machine(venue).Core().Stats().Procedures {
+		if p.Name == "holds.expire" {
+			runs += p.Succeeded + p.Rejected + p.Errors
+		}
+	}
+	if runs != want {
+		s.T.Errorf("the sale's holder has run %d calls, and not %d", runs, want)
+	}
+}
+
 func (s *swamped) hold() {
 	block, _ := json.Marshal(s.block)
 	s.Succeeded(s.Do(shopper, s.Call("holds", "hold", []object.Key{s.cart}, nil, block)))
@@ -77,6 +112,7 @@ func TestASwampedHolderRunsAnExpiry(t *testing.T) {
 		s.hold()
 		s.Advance(2 * time.Second)
 		s.Expect(shopper, s.block, "1")
+		s.expectRuns(1)
 	})
 }
 
@@ -92,7 +128,7 @@ func TestAnExpiryInARushIsToldNoUncheckedTime(t *testing.T) {
 		before := s.Machine(venue).Core().Stats().Runs
 		request.Deliver(s.Stage)
 		if s.Advance(300 * time.Millisecond); s.Machine(venue).Core().Stats().Runs != before {
-			t.Error("it has run, though no voter has answered since it came")
+			s.T.Error("it has run, though no voter has answered since it came")
 		}
 	})
 }
@@ -109,7 +145,7 @@ func TestAnExpiryThatIsAGuestIsToldNoUncheckedTime(t *testing.T) {
 		before := s.Machine(venue).Core().Stats().Runs
 		request.Deliver(s.Stage)
 		if s.Advance(300 * time.Millisecond); s.Machine(venue).Core().Stats().Runs != before {
-			t.Error("it has run, though no voter has answered since it came")
+			s.T.Error("it has run, though no voter has answered since it came")
 		}
 	})
 }
@@ -122,7 +158,7 @@ func TestAVisitorWhoseRequestIsLostGoesHome(t *testing.T) {
 		})
 		s.Submit(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil))
 		if s.Advance(750 * time.Millisecond); !back.Any() {
-			t.Error("the cart is still away")
+			s.T.Error("the cart is still away")
 		}
 	})
 }
@@ -136,7 +172,7 @@ func TestAStandInKeepsItsShelfUntilTheRushIsOver(t *testing.T) {
 		s.Advance(15 * time.Second)
 		isHome := func() bool { return s.Machine(venue).Core().Stats().Shelves > 0 }
 		if isHome() {
-			t.Fatal("the shelf has gone home in the rush")
+			s.T.Fatal("the shelf has gone home in the rush")
 		}
 		s.over = true
 		s.Advance(5 * time.Second)
@@ -151,7 +187,7 @@ func TestANeighboursCartIsOnlyLentToASwampedShelf(t *testing.T) {
 		s.Succeeded(s.Do("osaka-3", s.Call("holds", "expire", []object.Key{cart, s.block}, nil, nil)))
 		s.Advance(100 * time.Millisecond)
 		if holder := s.Holder(cart); holder.Name != "osaka-3" {
-			t.Errorf("the cart is with %s", holder.Name)
+			s.T.Errorf("the cart is with %s", holder.Name)
 		}
 	})
 }
@@ -168,7 +204,7 @@ func TestAnOperationThatHasChasedEnoughDoesNotDragASaleAway(t *testing.T) {
 		s.Inject(request.Seen[0].From, s.Machine(shopper), &weary)
 		s.Advance(600 * time.Millisecond)
 		if !call.Answered || moved.Any() {
-			t.Errorf("answered: %t; the block has moved: %t", call.Answered, moved.Any())
+			s.T.Errorf("answered: %t; the block has moved: %t", call.Answered, moved.Any())
 		}
 	})
 }
@@ -177,20 +213,23 @@ func TestACopyOfACallThatVisitsASaleGetsItsOutcome(t *testing.T) {
 	runVisited(t, func(s *swamped) {
 		op := s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil)
 		atSale := story.Watch(s.Stage, func(l story.Sent[*wire.OpRequest]) bool { return l.To.Name == venue && l.Message.Op.ID == op.ID })
+		moves := story.Watch(s.Stage, story.Carries(s.cart))
 		first := s.Submit(shopper, op)
 		s.Await("the visit", atSale.Any)
 		second := s.Submit("virginia-3", op)
 		s.Advance(time.Second)
-		if !first.Answered || !second.Answered {
-			t.Errorf("answered: %t, %t", first.Answered, second.Answered)
+		// The copy costs the sale one more visit, and no more.
+		if !first.Answered || !second.Answered || len(atSale.Seen) > 2 || len(moves.Seen) > 4 {
+			s.T.Errorf("answered: %t, %t; the sale got %d requests, and the cart moved %d times", first.Answered, second.Answered, len(atSale.Seen), len(moves.Seen))
 		}
 		s.Expect(shopper, s.block, "1")
+		s.expectRuns(1)
 	})
 }
 
 func TestACallWhoseCartCameLateSharesARoundWithANewOne(t *testing.T) {
 	runVisited(t, func(s *swamped) {
-		other := s.Create(shopper)
+		other := s.newCart()
 		parcels := story.Intercept(s.Stage, func(l story.Sent[*wire.Parcel]) bool { return l.To.Name == venue })
 		late := s.Submit(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil))
 		s.Advance(150 * time.Millisecond)
@@ -206,8 +245,9 @@ func TestACallWhoseCartCameLateSharesARoundWithANewOne(t *testing.T) {
 		s.Machine(venue).Resume()
 		s.Advance(time.Second)
 		s.Expect(shopper, s.block, "2")
+		s.expectRuns(2)
 		if !late.Answered {
-			t.Error("the call whose cart came late has no answer")
+			s.T.Error("the call whose cart came late has no answer")
 		}
 	})
 }
@@ -216,15 +256,19 @@ func TestAVisitorsLateExpiryRunsOnce(t *testing.T) {
 	runVisited(t, func(s *swamped) {
 		s.hold()
 		lost := story.Intercept(s.Stage, expiries)
+		fromSale := story.Watch(s.Stage, func(l story.Sent[*wire.OpRequest]) bool {
+			return l.Message.Op.RunsFollowUp() && s.MachineOf(l.Message.ReplyTo.Proxy).Name == venue
+		})
 		s.Advance(2 * time.Second)
 		s.Succeeded(s.Do(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil)))
 		s.Advance(time.Second)
-		if !lost.Any() {
-			t.Fatal("no attempt has been lost")
+		if started := s.Machine(venue).Core().Stats().FollowUpsDone.Ran; started > 1 || len(fromSale.Seen) > 1 || !lost.Any() {
+			s.T.Fatalf("the sale has run %d itself, and sent %d requests; the home has sent one: %t", started, len(fromSale.Seen), lost.Any())
 		}
 		lost.End()
 		s.Advance(4 * time.Second)
 		s.Expect(shopper, s.block, "2")
+		s.expectRuns(2)
 	})
 }
 
@@ -245,7 +289,7 @@ func TestATimerThatOnlyASwampedShelfCanStartIsPrompt(t *testing.T) {
 			s.Advance(200 * time.Millisecond)
 		}
 		if late := s.Now() - due; late > 5*time.Second {
-			t.Errorf("it runs %v late", late)
+			s.T.Errorf("it runs %v late", late)
 		}
 	})
 }
@@ -267,7 +311,7 @@ func TestAnOperationThatHasChasedEnoughDragsNoBusyObjectToItsCart(t *testing.T) 
 		weary.Stops = 100
 		s.Inject(request.Seen[0].From, s.Machine(shopper), &weary)
 		if s.Advance(600 * time.Millisecond); !call.Answered || moved.Any() {
-			t.Errorf("answered: %t; the block has moved: %t", call.Answered, moved.Any())
+			s.T.Errorf("answered: %t; the block has moved: %t", call.Answered, moved.Any())
 		}
 	})
 }
@@ -279,10 +323,10 @@ func TestASaleMovesOnlyOnDemandThatOutlastsAFailover(t *testing.T) {
 		s.Machine(venue).Crash()
 		s.crowdAt = shopper
 		if s.Advance(8 * time.Second); moved.Any() {
-			t.Fatal("it has moved with the first operations that its new leader saw")
+			s.T.Fatal("it has moved with the first operations that its new leader saw")
 		}
 		if s.Advance(15 * time.Second); !moved.Any() {
-			t.Error("it never follows its buyers")
+			s.T.Error("it never follows its buyers")
 		}
 	})
 }
@@ -293,7 +337,7 @@ func TestCallsStillComeAsGuestsAfterAHoldersSilence(t *testing.T) {
 		moved := story.Watch(s.Stage, story.Carries(s.cart))
 		s.Succeeded(s.Do(shopper, s.Call("holds", "expire", []object.Key{s.cart, s.block}, nil, nil)))
 		if moved.Any() {
-			t.Error("the cart has visited")
+			s.T.Error("the cart has visited")
 		}
 	})
 }
