@@ -20,6 +20,8 @@ type clients struct {
 	stopped   bool // no new operations
 	// throttled counts the attempts that were refused because a holder was full.
 	throttled int
+	// idled is how long listings have paused because they had asked a proxy that is dead or has been removed.
+	idled time.Duration
 	// givers has the last machine to have handed each object to a courier.
 	givers map[object.Key]*Machine
 	// answer, if set, is told of each write as it gets its outcome.

@@ -77,7 +77,11 @@ func (cs *clients) list(prefix string) {
 		m.List(node.Query{Prefix: prefix, After: after, Limit: limit, Values: limit == 30}, 3*time.Second, func(page node.Page) {
 			c.tracef("page of %q after %q from %s: %v", prefix, after, m, page)
 			if page.Status != object.Succeeded {
-				c.After(500*time.Millisecond, func() { fetch(after) })
+				const pause = 500 * time.Millisecond
+				if !c.member(m) {
+					cs.idled += pause
+				}
+				c.After(pause, func() { fetch(after) })
 				return
 			}
 			listed = append(listed, page.Keys...)
