@@ -2,7 +2,7 @@
 
 package e2e
 
-// These are the floods that strangers_counted_test.go counts, and strangers_processor_test.go measures.
+// These are the floods that strangers_counted_test.go and hellos_counted_test.go count, and strangers_processor_test.go measures.
 
 import (
 	"bufio"

@@ -1,3 +1,7 @@
+// A simulation has one goroutine, and the race detector would make this one take over 20 minutes.
+
+//go:build !race
+
 package story_test
 
 import (

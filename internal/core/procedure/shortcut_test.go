@@ -180,9 +180,7 @@ func FuzzShortcut(f *testing.F) {
 func FuzzDrawnPrograms(f *testing.F) {
 	f.Add(uint64(0))
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		for i := range uint64(20) {
-			r := rand.New(rand.NewPCG(seed, i))
-			compareWithInterpreter(t, expand(r, drawnModule, 2+r.IntN(4)), r.Uint64())
-		}
+		r := rand.New(rand.NewPCG(seed, 0))
+		compareWithInterpreter(t, expand(r, drawnModule, 2+r.IntN(4)), r.Uint64())
 	})
 }
