@@ -82,9 +82,11 @@ These were written after the fact.
 | [read-leases](read-leases.md) | copies for readers in other regions: built, measured and taken out |
 
 ## One very hot event
+Today's design is in [guests-by-default](guests-by-default.md) and [batches-between-rounds](batches-between-rounds.md).
+
 | | |
 |---|---|
-| [hot-holder](hot-holder.md) | what a visit costs a hot holder, and running its procedures ahead on another processor |
+| [hot-holder](hot-holder.md) | what a visit costs a hot holder, and running its procedures ahead on another processor, which [guests](guests-by-default.md) have replaced |
 | [rushes](rushes.md) | reads that merge by shelf, and a holder whose thread runs no procedures |
 | [early-rejections](early-rejections.md) | saying "sold out" without going to the block, exactly and for good |
 | [the-hot-holder](the-hot-holder.md) | what a real holder of 18,000 writes a second spends its thread on, and why its sale stays put |
@@ -147,6 +149,8 @@ These were written after the fact.
 | [client-retries](client-retries.md) | when a client may say "refused" |
 
 ## Surviving overload
+Today's design is in [the-gate](the-gate.md) and [true-windows](true-windows.md). The *door* and the *throttle* of the earlier files are gone.
+
 | | |
 |---|---|
 | [overload](overload.md) | rationing a hot object without feeding the rush |

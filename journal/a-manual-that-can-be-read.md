@@ -47,3 +47,18 @@ The first audit was a second rig, load and checker beside `audit/promises`. Thes
 Two things have no heir: Porcupine as a second opinion on deleted keys, and a rush amid a split, a drain or wrong clocks.
 
 `--far-voter` stays a flag of `fletch init`, since the first release documents it. The manual and the lab no longer have it.
+
+## The second cut, for 0.4.0
+The manual had grown to 41,428 words, and was to be no longer than the 37,841 of 86c36ac3. Words are counted by `wc -w`.
+
+**A wrong guess** was that old versions and removed mechanisms would make up the difference. They were only a few sentences. A whole rewrite of the guarantees saved only 330 of 3,911, since nearly every sentence is a bound, and plain words take more room than terse ones.
+
+| What | Went |
+|---|---|
+| the format of a watch's patches, and the rules for its client: 580 words | to `openapi.yaml`, beside the rest of that stream |
+| the tests of two pages' recipes: 200 | to `test/e2e/testdata/recipes`, where they run as before |
+| the finer rules of probes, three arguments for bounds, and the comparison with Quiver: about 500 | to [telling-slow-from-silent](telling-slow-from-silent.md), [the-bounds](the-bounds.md) and [a-group-on-each-proxy](a-group-on-each-proxy.md) |
+| the rest | was repeated on another page, or described a mechanism that no user can see |
+
+Following the pages on real proxies found three untrue statements: a limit of 4,096 waiting requests that the code no longer has, a `revert` without the `--since` that it needs, and a step that seemed to let `safe-to-stop` ask one proxy about another.
+Flags, metrics, codes and log lines were checked against the program and its sources by script. A model did all this, and no person has yet tried the pages.

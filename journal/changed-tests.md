@@ -907,3 +907,7 @@ By a second reader, who wrote none of these changes. The diffs of the tests, the
 | `TestAnArchiveLosesNothingWhenItsSynchronousStandbyTakesOver` | It has 20 orders and one row under way, for 100 in parallel. That aims at its rule, which a waiting commit had hidden |
 | `TestGoingStraightToHoldersSavesWorkUnlessTheyAreBusy`, `TestTheShortcutAgreesWithTheInterpreter`, `TestLosingProxiesOfAFullClusterTakesNoSurvivorBeyondItsShare`, `TestARollingRestartLongAfterARegionWasLostNeedsNoOperator`, the audit's consumers | Stricter |
 | Other changed tests | They add cases, or follow a package or a signature |
+
+## The tests of the manual's recipes
+`TestThePageOnModellingWorks` and `TestTheRecipesForAShopsDataRunAsPrinted` still take the procedures from their pages. The Starlark tests of those have moved, word for word, from the pages to `test/e2e/testdata/recipes`.
+`TestTheReadmesCommandsWork` no longer runs `fletch where`, since the README has lost that example.

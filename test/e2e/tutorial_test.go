@@ -106,12 +106,19 @@ func TestTheTutorialLeadsToAWorkingShop(t *testing.T) {
 	}
 }
 
+// followRecipes runs a page's procedures with their tests, which the page leaves out.
+func followRecipes(t *testing.T, name string) {
+	tests, err := os.ReadFile("testdata/recipes/" + name)
+	check(t, err)
+	newPageReader(t).follow(manualPage(t, name) + string(tests))
+}
+
 func TestThePageOnModellingWorks(t *testing.T) {
 	t.Parallel()
-	newPageReader(t).follow(manualPage(t, "modelling.md"))
+	followRecipes(t, "modelling.md")
 }
 
 func TestTheRecipesForAShopsDataRunAsPrinted(t *testing.T) {
 	t.Parallel()
-	newPageReader(t).follow(manualPage(t, "shop-data.md"))
+	followRecipes(t, "shop-data.md")
 }
