@@ -38,7 +38,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [depguard, forbidigo]
-        path-except: ^internal/(core|sim|changefeed|feedpage|merge)/
+        path-except: ^internal/(core|sim|changefeed|feedpage|merge|watchcursor)/
       - linters: [depguard, forbidigo]
         path: (_test|^internal/sim/history/file)\.go$
 

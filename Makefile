@@ -40,7 +40,7 @@ hook:
 # The folders of all packages of those modules.
 PACKAGES = $(patsubst github.com/halden-market/fletch/%,%,$(foreach module,$(MODULES),$(shell go list -C $(module) -find ./...)))
 # These start no process and wait for no real time, so they can make do with time that is left over.
-SIMULATED := internal/core/% internal/changefeed internal/feedpage internal/merge internal/sim internal/sim/% library/% lab/timed lab/experiments/% test/story
+SIMULATED := internal/core/% internal/changefeed internal/feedpage internal/merge internal/watchcursor internal/sim internal/sim/% library/% lab/timed lab/experiments/% test/story
 # $(call in_module,MODULE,FOLDERS) names those of the folders that are in a module, as that module does.
 in_module = $(if $(filter .,$(1)),$(addprefix ./,$(filter-out client client/% lab/% test/%,$(2))),$(patsubst $(1)%,.%,$(filter $(1) $(1)/%,$(2))))
 # $(call test_folders,FLAGS,FOLDERS) tests them, with their modules side by side. It skips go vet, which the linter includes.

@@ -7,11 +7,11 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
-	"github.com/halden-market/fletch/internal/core/budget"
+	"github.com/halden-market/fletch/internal/shell/allowance"
 )
 
 // memoryFlag is a budget such as 4GiB. It is 0 until it is set.
-type memoryFlag struct{ *budget.Budget }
+type memoryFlag struct{ *allowance.Budget }
 
 func (f memoryFlag) Type() string { return "size" }
 
@@ -24,16 +24,16 @@ func (f memoryFlag) String() string {
 
 func (f memoryFlag) Set(text string) error {
 	bytes, err := humanize.ParseBytes(text)
-	if err != nil || budget.Budget(bytes) < budget.Least {
-		return fmt.Errorf("want a size such as 4GiB, and at least %s", humanize.IBytes(uint64(budget.Least)))
+	if err != nil || allowance.Budget(bytes) < allowance.Least {
+		return fmt.Errorf("want a size such as 4GiB, and at least %s", humanize.IBytes(uint64(allowance.Least)))
 	}
-	*f.Budget = budget.Budget(bytes)
+	*f.Budget = allowance.Budget(bytes)
 	return nil
 }
 
 // memoryOfEach returns the budget for each of some proxies, given that of the flag. By default they share three quarters of what
 // the machine has, or its cgroup allows. The rest is for the kernel's sockets and file cache.
-func memoryOfEach(given budget.Budget, proxies int) (budget.Budget, error) {
+func memoryOfEach(given allowance.Budget, proxies int) (allowance.Budget, error) {
 	bytes, err := memlimit.FromSystem()
 	if err != nil && given == 0 {
 		return 0, fmt.Errorf("cannot tell how much memory there is, so give --memory: %w", err)
@@ -47,11 +47,11 @@ func memoryOfEach(given budget.Budget, proxies int) (budget.Budget, error) {
 }
 
 // fitMemory refuses a budget that a proxy could not reach alive, since it would refuse no write before it is killed.
-func fitMemory(given budget.Budget, proxies int, there uint64) (budget.Budget, error) {
-	each := cmp.Or(given, max(budget.Budget(there/4*3)/budget.Budget(proxies), budget.Least))
+func fitMemory(given allowance.Budget, proxies int, there uint64) (allowance.Budget, error) {
+	each := cmp.Or(given, max(allowance.Budget(there/4*3)/allowance.Budget(proxies), allowance.Least))
 	if uint64(each) > there {
 		return 0, fmt.Errorf("--memory is %s, and at least %s, but the machine or its cgroup allows only %s",
-			humanize.IBytes(uint64(each)), humanize.IBytes(uint64(budget.Least)), humanize.IBytes(there))
+			humanize.IBytes(uint64(each)), humanize.IBytes(uint64(allowance.Least)), humanize.IBytes(there))
 	}
 	return each, nil
 }

@@ -97,7 +97,7 @@ func (s *Store) beginRound(a *atlas.Atlas, self object.ProxyID, now object.Milli
 		if st.horizon.End < st.start() { // a clock may be slow, so it replaces no horizon
 			st.learn(Horizon{st.start(), max(now, s.past)})
 		}
-		if offer := st.offer(a); len(st.held)+len(st.owed) > 0 || offer.Horizon != nil {
+		if offer := st.offer(); len(st.held)+len(st.owed) > 0 || offer.Horizon != nil {
 			offers = append(offers, offer)
 			st.offeredFor++
 		} else {
@@ -109,7 +109,7 @@ func (s *Store) beginRound(a *atlas.Atlas, self object.ProxyID, now object.Milli
 }
 
 // offer also names the records that are owed. They cannot be given, but the keepers can vouch for them.
-func (st *stream) offer(a *atlas.Atlas) Offer {
+func (st *stream) offer() Offer {
 	all, fresh := slices.Clone(st.held), Span{cmp.Or(st.offerEnd, math.MaxUint64), math.MaxUint64}
 	for _, owed := range st.owed {
 		all.add(owed)

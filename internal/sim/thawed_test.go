@@ -9,8 +9,8 @@ import (
 	"github.com/halden-market/fletch/internal/core/followup"
 	"github.com/halden-market/fletch/internal/core/node"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 // In these stories some machines are frozen with all their clocks while their shelf is recovered, and thaw cut off.
@@ -97,7 +97,7 @@ func TestAThawedMajorityMakesNoWatchLive(t *testing.T) {
 	m.require(stream.Stale("a"), "the story needs a watch that has gone stale")
 	told := len(stream.Events)
 	m.Advance(15 * time.Second)
-	if i := slices.IndexFunc(stream.Events[told:], func(e WatchEvent) bool { return e.Kind != watch.Stale }); i >= 0 {
+	if i := slices.IndexFunc(stream.Events[told:], func(e WatchEvent) bool { return e.Kind != watchcursor.Stale }); i >= 0 {
 		t.Errorf("after the thaw the watcher is told %+v", stream.Events[told+i])
 	}
 }

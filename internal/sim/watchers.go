@@ -8,6 +8,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 // watchers are the clients that watch. Each keeps a stream open, and now and then stalls, or
@@ -80,7 +81,7 @@ func (ws *watchers) reopen(w *watcher) {
 	s := pick(ws.rng, ws.cluster.machines...).Watch(w.keys...)
 	w.stream = s
 	s.hear = func(e WatchEvent) {
-		if e.Kind != watch.Object {
+		if e.Kind != watchcursor.Object {
 			return
 		}
 		if e.Version < w.seen[e.Key] && !ws.cluster.forked() {

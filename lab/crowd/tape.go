@@ -12,7 +12,7 @@ import (
 	"time"
 	"unique"
 
-	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 // tape is all that one stream brought. A crowd has millions of changes a second, which its
@@ -91,7 +91,7 @@ func (v *view) see(block int, version uint64, value []byte, at time.Time) error 
 
 // play shows a view what a tape has. It follows openapi.yaml, and shares no code with the clients.
 func (t *tape) play(v *view, blocks map[string]int) (err error) {
-	leaseEnds := watch.LiveFor
+	leaseEnds := watchcursor.LiveFor
 	for i := 0; i < len(t.parts) && err == nil; i++ {
 		p, at := t.parts[i], t.began.Add(t.parts[i].age)
 		if p.age > leaseEnds {

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halden-market/fletch/client"
-	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 const (
@@ -100,7 +100,7 @@ func (s *scene) watch(ctx context.Context, r *Report) error {
 		return err
 	}
 	w.RSSMiB = int(s.proxy.Usage().RSS >> 20)
-	err = sleep(ctx, watch.LiveFor) // by when all must have the last write
+	err = sleep(ctx, watchcursor.LiveFor) // by when all must have the last write
 	stop()
 	if ended := streams.Wait(); ended != nil {
 		r.violate("a watcher failed: %v", ended)

@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/shell/api"
 	"github.com/halden-market/fletch/internal/sim/history"
+	"github.com/halden-market/fletch/internal/watchcursor"
 	"github.com/halden-market/fletch/lab/watchers"
 	"github.com/halden-market/fletch/lab/workload"
 )
@@ -40,7 +41,7 @@ type watcher struct {
 	tries            int
 	versions         []object.Version // that it has been shown
 
-	cursors           []watch.Cursor
+	cursors           []watchcursor.Cursor
 	copies            []*watch.Copy
 	heardAt, doubtsAt time.Duration // doubtsAt is 0 unless its stream has a stale key
 	doubted           []bool
@@ -50,7 +51,7 @@ func newWatcher(w *workload.Watcher, at time.Duration) *watcher {
 	keys := len(w.Keys)
 	return &watcher{
 		Watcher: w, weight: 1, cameAt: at, leavesAt: never,
-		versions: make([]object.Version, keys), cursors: make([]watch.Cursor, keys), copies: make([]*watch.Copy, keys), doubted: make([]bool, keys),
+		versions: make([]object.Version, keys), cursors: make([]watchcursor.Cursor, keys), copies: make([]*watch.Copy, keys), doubted: make([]bool, keys),
 	}
 }
 
@@ -158,7 +159,7 @@ func (s *streams) accept(w *watcher) {
 		if s.copies[key] == nil {
 			s.copies[key] = &watch.Copy{Key: key}
 		}
-		w.cursors[i], w.copies[i], w.doubted[i] = watch.NewCursor(p.region.now), s.copies[key], false
+		w.cursors[i], w.copies[i], w.doubted[i] = watchcursor.New(p.region.now), s.copies[key], false
 	}
 	if p.member.pauses > 0 {
 		c := p.cluster // the process may exit meanwhile
@@ -273,10 +274,10 @@ func (s *streams) write(w *watcher, at time.Duration) {
 	events, bytes := 0, 0
 	for i, latest := range w.copies {
 		had := w.cursors[i].Version()
-		for event := w.cursors[i].Next(latest, now); event != watch.Nothing; event = w.cursors[i].Next(latest, now) {
+		for event := w.cursors[i].Next(latest, now); event != watchcursor.Nothing; event = w.cursors[i].Next(latest, now) {
 			events++
 			bytes += changeBytes
-			if event == watch.Object && had == 0 {
+			if event == watchcursor.Object && had == 0 {
 				bytes += len(latest.Value)
 			}
 			w.take(i, event, p.region.shoppers.recorder, at)
@@ -297,13 +298,13 @@ func (s *streams) write(w *watcher, at time.Duration) {
 }
 
 // take records an event of a watcher's ith key.
-func (w *watcher) take(i int, event watch.Event, recorder *watchers.Recorder, at time.Duration) {
+func (w *watcher) take(i int, event watchcursor.Event, recorder *watchers.Recorder, at time.Duration) {
 	latest := w.copies[i]
-	news := event == watch.Object && latest.Version != w.versions[i]
+	news := event == watchcursor.Object && latest.Version != w.versions[i]
 	if news {
 		w.versions[i] = latest.Version
-	} else if event != watch.Object {
-		w.doubted[i] = event == watch.Stale
+	} else if event != watchcursor.Object {
+		w.doubted[i] = event == watchcursor.Stale
 	}
 	switch {
 	case w.trails != nil:

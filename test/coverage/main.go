@@ -21,8 +21,8 @@ import (
 const (
 	module = "github.com/halden-market/fletch/"
 	inside = "internal/"
-	// measured is the core, and the store that the simulator runs beside it.
-	measured = module + inside + "core/...," + module + inside + "changefeed"
+	// measured is the core, and what the simulator runs beside it on a proxy.
+	measured = module + inside + "core/...," + module + inside + "changefeed," + module + inside + "watchcursor"
 	// seedsPerProcess is few enough for the processes to end at about the same time.
 	seedsPerProcess = 25
 )

@@ -1,3 +1,8 @@
+// Package budget says which writes still fit into a proxy's share of memory for data.
+//
+// It promises that as memory fills, the writes that would take the most are the
+// first to be refused, and that a write which frees memory never is. Only writes
+// are refused: reads, moves, failovers and the rebuilding of replicas go on regardless.
 package budget
 
 import "math"

@@ -6,10 +6,10 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 // watchAnEvent has a far proxy watch 40 keys of osaka-2's shelf.
@@ -51,7 +51,7 @@ func TestManyKeysStayLiveWithoutTheTree(t *testing.T) {
 		for _, key := range keys {
 			shows(s, time.Second, key, "1", w)
 		}
-		if n := count(w, watch.Stale); n > 0 {
+		if n := count(w, watchcursor.Stale); n > 0 {
 			t.Errorf("%d keys went stale", n)
 		}
 	})

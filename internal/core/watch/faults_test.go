@@ -8,10 +8,10 @@ import (
 
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/core/object"
-	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 func TestAHolderThatWasPausedShowsNoOldState(t *testing.T) {
@@ -67,7 +67,7 @@ func TestAWatchDoesNotBeginBehindAnExpressParcel(t *testing.T) {
 		s.Advance(300 * time.Millisecond)
 		resume()
 		shows(s, 3*time.Second, key, "1", streams...)
-		if count(streams[2], watch.Object) != 1 {
+		if count(streams[2], watchcursor.Object) != 1 {
 			t.Errorf("the stream has %+v", streams[2].Events)
 		}
 	}, story.Pull)

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/replica"
-	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/core/wire"
 	"github.com/halden-market/fletch/internal/sim"
 	"github.com/halden-market/fletch/internal/sim/story"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 func TestWatchersWhoKeepComingShareTheRootsReads(t *testing.T) {
@@ -29,7 +29,7 @@ func TestWatchersWhoKeepComingShareTheRootsReads(t *testing.T) {
 		}
 		shows(s, time.Second, key, "99", streams...)
 		for _, w := range streams {
-			if count(w, watch.Stale) > 0 || reads.Any() {
+			if count(w, watchcursor.Stale) > 0 || reads.Any() {
 				t.Fatalf("there were %d reads from afar, and a watcher was told %+v", len(reads.Seen), w.Events[0])
 			}
 		}
@@ -42,7 +42,7 @@ func TestANewWatcherWhomTheTreeFailsIsServedBeforeSheIsStale(t *testing.T) {
 		shows(s, time.Second, key, "0", proxy.Watch(key))
 		story.Intercept(s, func(l story.Sent[*wire.Subscribe]) bool { return l.From == proxy })
 		w := proxy.Watch(key)
-		if shows(s, 2*time.Second, key, "0", w); count(w, watch.Stale) > 0 {
+		if shows(s, 2*time.Second, key, "0", w); count(w, watchcursor.Stale) > 0 {
 			t.Errorf("she was told %+v", w.Events)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/shell/patch"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 // A stream may ask for changes. It then gets a patch from the state that it was last sent, in place of
@@ -19,7 +20,7 @@ import (
 
 const (
 	// baseLife is how long a state is kept once there is a newer one. A stream that is further behind has lost its lease.
-	baseLife = watch.LiveFor
+	baseLife = watchcursor.LiveFor
 	// mostBaseBytes bounds those of all keys. Each counts twice, for its patch, and baseOverhead more.
 	mostBaseBytes, baseOverhead = 32 << 20, 128
 )

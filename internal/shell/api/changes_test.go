@@ -14,6 +14,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/shell/api/admin"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 func TestAStreamGetsChangesOnlyIfItAsksAndHasTheirBase(t *testing.T) {
@@ -141,7 +142,7 @@ func TestTheUsualChangeIsWhatAStreamWouldHaveFound(t *testing.T) {
 		s := &twins[i/2][i%2]
 		s.changes = i >= 2
 		for k := range topics {
-			s.keys = append(s.keys, watched{&topics[k], watch.NewCursor(time.Second)})
+			s.keys = append(s.keys, watched{&topics[k], watchcursor.New(time.Second)})
 		}
 	}
 	random := rand.New(rand.NewPCG(1, 2))

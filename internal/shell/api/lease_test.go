@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 // leasedStream began at a second, and has the keys a and b. It writes to a string.
@@ -15,9 +16,9 @@ type leasedStream struct {
 }
 
 func newLeasedStream(t *testing.T) *leasedStream {
-	s := &leasedStream{stream{began: time.Second, beatAt: time.Second, leased: true, leaseEnds: time.Second + watch.LiveFor}, t}
+	s := &leasedStream{stream{began: time.Second, beatAt: time.Second, leased: true, leaseEnds: time.Second + watchcursor.LiveFor}, t}
 	for _, key := range []*topic{{key: "a"}, {key: "b"}} {
-		s.keys = append(s.keys, watched{key, watch.NewCursor(s.began)})
+		s.keys = append(s.keys, watched{key, watchcursor.New(s.began)})
 	}
 	return s
 }

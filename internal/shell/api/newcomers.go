@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halden-market/fletch/internal/core/watch"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 // A new stream needs several turns: its first states come one by one, and a stadium's are more than a turn or
@@ -30,7 +30,7 @@ func (w *streamWriter) welcome() {
 		more := w.turn(s, at, &count)
 		switch {
 		case s.ended:
-		case at.now-s.began < watch.LiveFor && (more || s.unserved()):
+		case at.now-s.began < watchcursor.LiveFor && (more || s.unserved()):
 			w.newcomers = append(w.newcomers, newcomer{s, at.now + welcomeEvery})
 		case more:
 			w.due = append(w.due, s)

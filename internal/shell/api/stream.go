@@ -7,6 +7,7 @@ import (
 	"github.com/halden-market/fletch/internal/core/object"
 	"github.com/halden-market/fletch/internal/core/watch"
 	"github.com/halden-market/fletch/internal/shell/api/admit"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 const (
@@ -38,7 +39,7 @@ type stream struct {
 	// staleAt is when the first of its live keys goes stale without news, as of the last time that all was told.
 	staleAt time.Duration
 
-	// leased is set if its client has asked for leases, and leaseEnds is when the latest ends. See watch.LiveFor.
+	// leased is set if its client has asked for leases, and leaseEnds is when the latest ends. See watchcursor.LiveFor.
 	leased    bool
 	leaseEnds time.Duration
 
@@ -60,7 +61,7 @@ type stream struct {
 
 type watched struct {
 	topic  *topic
-	cursor watch.Cursor
+	cursor watchcursor.Cursor
 }
 
 // tally counts what was sent.
@@ -130,7 +131,7 @@ func (s *stream) owesHeartbeat(filled int, now time.Duration) bool {
 }
 
 // lease is until when its client may take its keys for live, once all has been told.
-func (s *stream) lease() time.Duration { return s.staleAt - watch.StaleAfter + watch.LiveFor }
+func (s *stream) lease() time.Duration { return s.staleAt - watch.StaleAfter + watchcursor.LiveFor }
 
 // appendHeartbeat appends a comment with the stream's age in milliseconds. By it a client can tell a quiet stream
 // from a dead one, and news from what has been waiting in buffers. The age at which its lease ends may follow.
@@ -189,11 +190,11 @@ func (s *stream) appendEvents(b []byte, changed, key int, now time.Duration, cou
 	for len(b) < writeBytes {
 		had := w.cursor.Version()
 		event := w.cursor.Next(&w.topic.shown, now)
-		if event == watch.Nothing {
+		if event == watchcursor.Nothing {
 			break
 		}
 		count.events++
-		if event == watch.Object && s.changes {
+		if event == watchcursor.Object && s.changes {
 			w.topic.wanted = true
 			if s.rest = w.topic.changeFrom(had, count); len(s.rest) > 0 {
 				b, changed = s.resume(appendChange(b, changed, key)), key
@@ -205,12 +206,12 @@ func (s *stream) appendEvents(b []byte, changed, key int, now time.Duration, cou
 	return b, changed
 }
 
-func (s *stream) appendEvent(b []byte, w *watched, event watch.Event, now time.Duration, count *tally) []byte {
+func (s *stream) appendEvent(b []byte, w *watched, event watchcursor.Event, now time.Duration, count *tally) []byte {
 	switch event {
-	case watch.Stale:
+	case watchcursor.Stale:
 		count.stales++
 		return appendNotice(b, "stale", w.topic.key)
-	case watch.Live:
+	case watchcursor.Live:
 		if until := w.cursor.Lease(&w.topic.shown, s.leaseEnds); s.leased && until < s.leaseEnds { // it was granted without this key
 			b = s.appendHeartbeat(b, now, until)
 		}

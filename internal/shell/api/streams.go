@@ -11,6 +11,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/api/problem"
 	monotonic "github.com/halden-market/fletch/internal/shell/clock"
 	"github.com/halden-market/fletch/internal/shell/rawio"
+	"github.com/halden-market/fletch/internal/watchcursor"
 )
 
 // streams serves all watchers from one goroutine, the writer, which runs while there are any.
@@ -77,7 +78,7 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 	now := monotonic.Mono()
 	s := &stream{conn: x.conn, owner: x.Credential().Caller(), valid: valid, keys: make([]watched, len(keys)), began: now, paidAt: now, beatAt: now, tookAt: now}
 	s.perRequest = x.PerRequest()
-	s.leased, s.leaseEnds = x.Query("lease") == "true", now+watch.LiveFor
+	s.leased, s.leaseEnds = x.Query("lease") == "true", now+watchcursor.LiveFor
 	s.changes = x.Query("changes") == "true"
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
@@ -101,7 +102,7 @@ func (ss *streams) open(x *exchange, keys []object.Key, valid func(object.Millis
 		}
 		t.users++
 		keys[i] = t.key // valid keeps these, and a crowd should share them
-		s.keys[i] = watched{t, watch.NewCursor(now)}
+		s.keys[i] = watched{t, watchcursor.New(now)}
 	}
 	ss.quotas.add(s)
 	return s, nil

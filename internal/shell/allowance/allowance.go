@@ -1,9 +1,5 @@
-// Package budget divides a proxy's memory, and says which writes still fit.
-//
-// It promises that as memory fills, the writes that would take the most are the
-// first to be refused, and that a write which frees memory never is. Only writes
-// are refused: reads, moves, failovers and the rebuilding of replicas go on regardless.
-package budget
+// Package allowance divides a proxy's memory among its uses. The core learns only the share for data: see package budget.
+package allowance
 
 // Budget is the bytes that a proxy's process may have. A budget of 0 means no limit, and all its shares are 0 too.
 type Budget int

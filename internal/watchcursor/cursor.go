@@ -1,17 +1,13 @@
-package watch
+// Package watchcursor turns a proxy's copies of a key into one watcher's events. Package watch says what a copy promises.
+// The core keeps nothing for a single watcher: her cursors belong to whoever writes her stream.
+package watchcursor
 
 import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/watch"
 )
-
-// MaxKeys is the most keys of one watch.
-const MaxKeys = 512
-
-// StaleAfter is the age at which a copy is stale. Watchers are promised 2 s, and the
-// rest is for a slow clock and for telling them.
-const StaleAfter = 1700 * time.Millisecond
 
 // LiveFor is how long after its AsOf a watcher may take a copy for live, by her own clock.
 //
@@ -19,30 +15,6 @@ const StaleAfter = 1700 * time.Millisecond
 // watcher holds a lease, which is a time on the proxy's clock that she counts towards on her own. A
 // clock that has stood still only makes a lease end sooner, so it stays true however late it arrives.
 const LiveFor = 2 * time.Second
-
-// Copy is what a proxy knows of a watched key.
-type Copy struct {
-	Key object.Key
-	// Version orders all states of the key, the absent ones too. Value is empty in those.
-	Version object.Version
-	Value   []byte
-	// AsOf is a time on this proxy's clock by which no later state had been acknowledged to
-	// any client, or seen by one. It is 0 if there is no state yet.
-	AsOf time.Duration
-	// Reckoned is how far AsOf is beyond the last proof that can give a first state. That part rests on clocks, which may have stood still.
-	Reckoned time.Duration
-}
-
-// Exists reports whether the key has a value.
-func (c *Copy) Exists() bool { return len(c.Value) > 0 }
-
-// Visible is the state as clients see it.
-func (c *Copy) Visible() object.Value {
-	if !c.Exists() {
-		return object.Value{}
-	}
-	return object.Value{Version: c.Version, JSON: c.Value}
-}
 
 // Event is something to tell a watcher about a key.
 type Event uint8
@@ -65,11 +37,11 @@ type Cursor struct {
 	stale   bool
 }
 
-// NewCursor returns the cursor of a watch whose request has arrived by now.
-func NewCursor(now time.Duration) Cursor { return Cursor{began: now} }
+// New returns the cursor of a watch whose request has arrived by now.
+func New(now time.Duration) Cursor { return Cursor{began: now} }
 
 // Next returns the watcher's next event, and counts it as told.
-func (c *Cursor) Next(latest *Copy, now time.Duration) Event {
+func (c *Cursor) Next(latest *watch.Copy, now time.Duration) Event {
 	fresh := now < c.freshUntil(latest)
 	switch {
 	case !fresh && !c.stale:
@@ -89,12 +61,12 @@ func (c *Cursor) Next(latest *Copy, now time.Duration) Event {
 
 // StaysLive reports whether the watcher has a state, and neither has been nor must be told that it is stale.
 // Only a later state can then be due.
-func (c *Cursor) StaysLive(latest *Copy, now time.Duration) bool {
+func (c *Cursor) StaysLive(latest *watch.Copy, now time.Duration) bool {
 	return c.started && !c.stale && now < c.freshUntil(latest)
 }
 
 // Take counts a state as told, as Next does when it returns Object.
-func (c *Cursor) Take(latest *Copy) {
+func (c *Cursor) Take(latest *watch.Copy) {
 	c.started = true
 	c.version = latest.Version
 	c.exists = latest.Exists()
@@ -107,27 +79,27 @@ func (c *Cursor) Version() object.Version { return c.version }
 func (c *Cursor) Untold() bool { return !c.started && !c.stale }
 
 // Wake is when Next will have an event even if no copy comes, if it will.
-func (c *Cursor) Wake(latest *Copy) (at time.Duration, needed bool) {
+func (c *Cursor) Wake(latest *watch.Copy) (at time.Duration, needed bool) {
 	return c.freshUntil(latest), !c.stale
 }
 
 // Lease shortens a watcher's lease to what this key allows. She must have been told of its latest copy.
-func (c *Cursor) Lease(latest *Copy, until time.Duration) time.Duration {
+func (c *Cursor) Lease(latest *watch.Copy, until time.Duration) time.Duration {
 	if c.stale {
 		return until
 	}
-	return min(until, c.freshUntil(latest)-StaleAfter+LiveFor)
+	return min(until, c.freshUntil(latest)-watch.StaleAfter+LiveFor)
 }
 
-func (c *Cursor) freshUntil(latest *Copy) time.Duration {
+func (c *Cursor) freshUntil(latest *watch.Copy) time.Duration {
 	if c.started {
-		return latest.AsOf + StaleAfter
+		return latest.AsOf + watch.StaleAfter
 	}
-	return max(c.asOf(latest), c.began) + StaleAfter
+	return max(c.asOf(latest), c.began) + watch.StaleAfter
 }
 
 // asOf leaves out what rests on clocks, until the watcher has her first state.
-func (c *Cursor) asOf(latest *Copy) time.Duration {
+func (c *Cursor) asOf(latest *watch.Copy) time.Duration {
 	if c.started {
 		return latest.AsOf
 	}
