@@ -33,6 +33,8 @@ var (
 	fletch   = flag.String("fletch", "", "the `program` to check")
 	earlier  = flag.String("earlier", "", "an earlier `program`, for the scenario that upgrades from it")
 	postgres = flag.String("postgres", rig.PostgresPrograms(), "the `folder` of PostgreSQL's programs, for the scenario of archives")
+	browser  = flag.String("browser", rig.Chromium(), "the `program` of Chromium, for the scenario of tabs")
+	bundle   = flag.String("bundle", "examples/storefront/page/fletch.min.js", "the TypeScript client as one `file`, for that scenario")
 	mount    = flag.Bool("mount", false, "also play the scenario that cuts the power of file systems, which needs root and loop devices")
 	clocks   = flag.Bool("clocks", false, "also play the scenarios that set and freeze the clocks of single proxies, which needs x86-64 and Linux 6.11")
 	only     = flag.String("only", "*", "play only the scenarios that fit these `patterns`, like 'old-*,api-pull'")
@@ -130,13 +132,13 @@ func isChosen(s scenario.Scenario) bool {
 		ok, _ := path.Match(pattern, s.Name)
 		return ok
 	})
-	given := map[string]bool{"": true, "earlier": *earlier != "", "postgres": *postgres != "", "mount": *mount, "clocks": *clocks}
+	given := map[string]bool{"": true, "earlier": *earlier != "", "postgres": *postgres != "", "browser": *browser != "", "mount": *mount, "clocks": *clocks}
 	return fits && (s.Control || !*control) && given[s.Flag]
 }
 
 func configure() (c scenario.Config, err error) {
 	began := time.Now()
-	c = scenario.Config{Postgres: *postgres, Control: *control, Rounds: 1, Out: *out, Log: func(name, text string) {
+	c = scenario.Config{Postgres: *postgres, Browser: *browser, Bundle: *bundle, Control: *control, Rounds: 1, Out: *out, Log: func(name, text string) {
 		fmt.Fprintf(os.Stderr, "%4.0f s  %s: %s\n", time.Since(began).Seconds(), name, text)
 	}}
 	if *full {
@@ -246,6 +248,11 @@ func report(w io.Writer, total *tally.Tally) {
 		}
 		counts[row.State()]++
 		fmt.Fprintln(w, strings.TrimSpace(fmt.Sprintf("%-9s %-9s  %s", id, row.State(), strings.Join(strings.Fields(detail), " "))))
+	}
+	fmt.Fprintln(w, "\nThe checks have reached:")
+	reached := total.Reached()
+	for _, what := range slices.Sorted(maps.Keys(reached)) {
+		fmt.Fprintf(w, "%9d  %s\n", reached[what], what)
 	}
 	fmt.Fprintf(w, "\nOf %d promises, %d are BROKEN, %d held and %d were not tried.\n", len(ids), counts["BROKEN"], counts["held"], counts["not tried"])
 }

@@ -201,3 +201,29 @@ func TestDoctoredAnswers(t *testing.T) {
 		"CLIENT-7 called reused": func(_ *store, a attempt) { a.Status = 422 },
 	})
 }
+
+func TestDoctoredRefusals(t *testing.T) {
+	type refusals struct{ atGate, diverted *record.Op }
+	turnAway := func(s *store, status int, detail, turn string) *record.Op {
+		op, a := s.add("a"), problem(status)
+		a.Body, a.RetryAfter = strings.Replace(a.Body, `"no"`, `"`+detail+`"`, 1), turn
+		s.tell(op, a)
+		return op
+	}
+	doctor(t, func(s *store) refusals {
+		s.Regions["neighbour"] = "osaka"
+		return refusals{turnAway(s, 429, "this proxy has more requests than it can take", "60"), turnAway(s, 503, "objects that take all its time; use another", "0")}
+	}, map[string]func(*store, refusals){
+		"STALE-2 was refused":     func(s *store, r refusals) { s.run(r.atGate) },
+		"LOAD-10 gives the turn":  func(_ *store, r refusals) { r.atGate.Attempts[0].RetryAfter = "61" },
+		"LOAD-7 has no neighbour": func(s *store, _ refusals) { s.Regions["neighbour"] = "tokyo" },
+		"LOAD-7 a last resort":    func(_ *store, r refusals) { r.diverted.Attempts[0].LastResort = true },
+		"LOAD-7 with Retry-After": func(_ *store, r refusals) { r.diverted.Attempts[0].RetryAfter = "1" },
+	})
+}
+
+func TestAReadBehindAFeedIsFound(t *testing.T) {
+	doctor(t, func(s *store) *record.Reading { return s.feed(false) }, map[string]func(*store, *record.Reading){
+		"FEED-10 a consumer had got": func(_ *store, r *record.Reading) { r.Pages[2].Got = r.Pages[0].Got },
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -39,6 +40,35 @@ func (c *checker) checkReading(r *record.Reading) {
 	}
 	if lostUntil == 0 {
 		c.checkCopy(r)
+	}
+	if c.record.Recovery == nil {
+		c.checkReadsAfter(r)
+	}
+}
+
+// checkReadsAfter demands that no operation finds a key older than a change that had arrived before it began.
+func (c *checker) checkReadsAfter(r *record.Reading) {
+	type arrival struct {
+		got    time.Duration
+		newest int64 // of the versions so far
+	}
+	arrivals := map[string][]arrival{}
+	for _, page := range slices.SortedFunc(slices.Values(r.Pages), func(a, b record.Page) int { return cmp.Compare(a.Got, b.Got) }) {
+		for _, change := range page.Changes {
+			had := arrivals[change.Key]
+			if len(had) == 0 || had[len(had)-1].newest < change.Version {
+				arrivals[change.Key] = append(had, arrival{page.Got, change.Version})
+			}
+		}
+	}
+	for _, o := range c.ops {
+		for key, state := range o.saw {
+			had := arrivals[key]
+			if n := sort.Search(len(had), func(i int) bool { return had[i].got >= o.start }); n > 0 && state.Version != 0 {
+				last := had[n-1]
+				c.expect("FEED-10", state.Version >= last.newest, o.end, "%v saw version %d of %s, and a consumer had got version %d at %s", o, state.Version, key, last.newest, seconds(last.got))
+			}
+		}
 	}
 }
 

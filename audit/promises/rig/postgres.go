@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -58,6 +59,18 @@ func (p *Postgres) Start() error {
 // Ready tells whether it takes connections.
 func (p *Postgres) Ready() bool {
 	return p.command("pg_isready", "-h", p.dir, "-U", "fletch").Run() == nil
+}
+
+// Query returns the rows of a statement, each as its columns.
+func (p *Postgres) Query(statement string) (rows [][]string, _ error) {
+	said, err := p.command("psql", "--no-psqlrc", "--no-align", "--tuples-only", "--field-separator=\t", "--command", statement, p.URL()).CombinedOutput()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, said)
+	}
+	for line := range strings.Lines(string(said)) {
+		rows = append(rows, strings.Split(strings.TrimSuffix(line, "\n"), "\t"))
+	}
+	return rows, nil
 }
 
 // Crash ends all its processes at once.

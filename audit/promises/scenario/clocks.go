@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -200,14 +201,17 @@ func (c *cluster) standStill(frozen *rig.Proxy, wallToo bool) {
 
 // frozenWatch is bug 161. A watcher's proxy is frozen and cut off while her key is written. After the thaw it must
 // say stale at once, unless its wall clock stood still too. Her lease must have ended in any case. In the control its clocks run on.
-func frozenWatch(wallToo bool) func(*Run) {
+// A key that is busy is written up to the freeze, so that the first write which she lacks comes as soon after her lease began as any can.
+func frozenWatch(wallToo, busy bool) func(*Run) {
 	return func(r *Run) {
 		c := r.start(withClocks(4, 2))
 		c.write(seat, 0)
 		p := c.In("frankfurt")[1]
+		asked := time.Now()
 		conn := r.hold(p, rig.Request{Path: "/v1/watch?lease=true&key=" + seat})
 		var mu sync.Mutex
 		var text []byte
+		var began time.Time // she counts her leases from the arrival of the answer's head
 		heard := func() string {
 			mu.Lock()
 			defer mu.Unlock()
@@ -217,13 +221,23 @@ func frozenWatch(wallToo bool) func(*Run) {
 			buffer := make([]byte, 4096)
 			for n, err := conn.Read(buffer); err == nil; n, err = conn.Read(buffer) {
 				mu.Lock()
-				text = append(text, buffer[:n]...)
+				if text = append(text, buffer[:n]...); began.IsZero() && bytes.Contains(text, []byte("\r\n\r\n")) {
+					began = time.Now()
+				}
 				mu.Unlock()
 			}
 		}()
 		r.need(r.until(failover, func() bool { return strings.Contains(heard(), "event: object") }), "the watch did not begin")
-		began := time.Now() // no earlier than the stream, so her leases err long
-		r.sleep(time.Second)
+		var acknowledged []time.Time // of the values from 1 on
+		write := func(at ...*rig.Proxy) {
+			c.write(seat, int64(len(acknowledged)+1), at...)
+			acknowledged = append(acknowledged, time.Now())
+		}
+		until := time.Now().Add(time.Second)
+		for busy && time.Now().Before(until) {
+			write(c.first())
+		}
+		r.sleep(time.Until(until))
 		thaw := p.Resume
 		if r.Control {
 			p.Pause()
@@ -231,8 +245,7 @@ func frozenWatch(wallToo bool) func(*Run) {
 			thaw = p.Freeze(wallToo)
 		}
 		c.Cut(p)
-		c.write(seat, 1)
-		written := time.Now()
+		write()
 		r.sleep(5 * time.Second)
 		r.need(!strings.Contains(heard(), "event: stale"), "the key was stale before the thaw")
 		thaw()
@@ -240,7 +253,11 @@ func frozenWatch(wallToo bool) func(*Run) {
 		r.until(failover, func() bool { return strings.Contains(heard(), "event: stale") })
 		late := time.Since(thawed)
 		liveText, _, _ := strings.Cut(heard(), "event: stale")
-		outlasts := began.Add(longestLease(liveText)).Sub(written)
+		values := regexp.MustCompile(`"n":(\d+)`).FindAllStringSubmatch(liveText, -1)
+		shown, _ := strconv.Atoi(values[len(values)-1][1])
+		r.need(shown < len(acknowledged), "the stream has the last write")
+		outlasts := began.Add(longestLease(liveText)).Sub(acknowledged[shown])
+		r.Logf("the head came after %v, and the lease outlasts the write by %v", began.Sub(asked), outlasts)
 		for _, promise := range []string{"WATCH-4", "BRIEF-7"} {
 			r.need(outlasts <= 2*time.Second || !r.machineWasSlow(), "the machine was too slow to judge %s", promise)
 			r.Check(promise, outlasts <= 2*time.Second, "a lease kept a key live for %v after a write that it lacked", outlasts)

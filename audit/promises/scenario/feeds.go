@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"promisecheck/load"
@@ -198,4 +200,53 @@ func (c *cluster) readLines(file string) record.Page {
 			page.Changes = append(page.Changes, line.Change)
 		}
 	}
+}
+
+// feedTimes starts from a time with a consumer whose clock is an hour ahead, and then in a cluster whose clocks are slow.
+// In one whose clocks are ten minutes ahead, it reverts the last few seconds.
+func feedTimes(r *Run) {
+	c := r.start(withClocks(3, 1))
+	c.admin("PUT", "/v1/feeds/all", `{"prefix":""}`)
+	c.deploy("bad", badPrices)
+	for i, clocks := range []struct{ cluster, consumer time.Duration }{{0, time.Hour}, {-30 * time.Second, 0}} {
+		for _, p := range c.Members() {
+			p.SetClock(clocks.cluster)
+		}
+		r.sleep(8 * time.Second)
+		key, since := fmt.Sprint("timed/", i), time.Now().Add(clocks.consumer)
+		c.admin("PUT", objects+key, "1")
+		pages, caughtUp := readFeed(c.first(), "all", map[string]any{"from": since, "from_leaders": true}, fmt.Sprint("Fletch-Clock: ", time.Now().Add(clocks.consumer).UnixMilli()))
+		r.need(caughtUp, "the feed cannot be read: %s", pages)
+		r.Check("FEED-9", strings.Contains(pages, key) || strings.Contains(pages, `"reason"`), "with the clocks %+v, a start from before a write has neither that nor a gap: %s", clocks, pages)
+	}
+
+	for _, p := range c.Members() {
+		p.SetClock(10 * time.Minute)
+	}
+	for _, key := range []string{"price/early", "price/late"} {
+		r.sleep(10 * time.Second)
+		c.admin("PUT", objects+key, "10")
+		c.admin("POST", "/v1/call/bad.spoil", `{"write":["`+key+`"]}`)
+	}
+	c.demand("FEED-9", "fletch revert --since 5s", exit(c.Command(c.first(), "revert", "--prefix", "price/", "--written-by", "bad", "--since", "5s")), 0)
+	c.demand("FEED-9", "a key that was spoilt 10 s before", c.first().Do("GET", objects+"price/early", "").Answer, 200, `"value":0`)
+	c.demand("FEED-9", "a key that was just spoilt", c.first().Do("GET", objects+"price/late", "").Answer, 200, `"value":10`)
+}
+
+// readFeed returns the text of all pages that one proxy gives from some start, with the values that were replaced.
+func readFeed(p *rig.Proxy, feed string, read map[string]any, headers ...string) (pages string, caughtUp bool) {
+	for range 20 {
+		var page struct {
+			Cursor   string
+			CaughtUp bool `json:"caught_up"`
+		}
+		read["previous_values"] = true
+		reply := p.Send(rig.Request{Method: "POST", Path: "/v1/feeds/" + feed + "/read", Body: load.JSON(read), Headers: headers, Patience: load.Timeout})
+		if pages += reply.Body; reply.Status != 200 || !reply.Into(&page) || page.CaughtUp {
+			return pages, page.CaughtUp
+		}
+		read["cursor"] = page.Cursor
+		delete(read, "from")
+	}
+	return pages, false
 }

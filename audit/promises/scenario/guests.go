@@ -26,11 +26,16 @@ def buy(objects, args):
 var guestsRun = regexp.MustCompile(`(?m)^fletch_guest_calls_total (\d+)`)
 
 // guests counts the calls that have run as guests at the proxies that are awake, since those started.
+// It also adds those that are new to the scenario's count, which lacks a proxy's last ones before a kill.
 func (c *cluster) guests() (total int) {
 	for _, p := range c.Awake() {
 		if found := guestsRun.FindStringSubmatch(p.Send(rig.Request{Path: "/metrics", Patience: time.Second}).Body); found != nil {
 			n, _ := strconv.Atoi(found[1])
 			total += n
+			if had, _ := c.guestsAt.Swap(p, n); had != nil && had.(int) <= n {
+				n -= had.(int)
+			}
+			c.run.Reach("guest calls", n)
 		}
 	}
 	return total
@@ -87,6 +92,37 @@ func guestsAmidFaults(r *Run) {
 		ended := c.Record.Begin(name, target.Name)
 		faultNamed(name).play(c, target)
 		ended()
+		c.becomesWhole(name)
+	}
+	calm()
+	c.mustFinish()
+}
+
+// guestsOfHeirs has homes and hosts fail in turn, while replies between them are held up.
+// So each time a new leader has to finish guests that it has not sent or run.
+func guestsOfHeirs(r *Run) {
+	c := r.start(size(4, 2))
+	l, err := load.New(c.Client)
+	r.must(err)
+	c.load, l.Sale = l, 0.95
+	l.Start(300)
+	c.blameFromNow("GUEST-1")
+	calm := c.swamp(l.Hot)
+	defer calm()
+	for i, name := range []string{"kill", "kill", "pause", "pause", "cut", "cut"} {
+		r.need(c.guestsCome(recovery), "no guests come before %q", name)
+		host := c.holder(l.Hot)
+		home := rig.Any(rig.Without(c.Members(), c.In(host.Region)...))
+		target, deliver := []*rig.Proxy{home, host}[i%2], c.Part(c.In(host.Region), []*rig.Proxy{home})
+		r.sleep(150 * time.Millisecond)
+		c.guests()
+		ended := c.Record.Begin(name, target.Name)
+		mend := c.begin(name, target)
+		deliver()
+		r.sleep(3 * time.Second)
+		mend()
+		ended()
+		r.Logf("%s (%s), after %d guests", name, target, c.guests())
 		c.becomesWhole(name)
 	}
 	calm()

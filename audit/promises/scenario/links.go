@@ -1,10 +1,14 @@
 package scenario
 
 import (
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,5 +76,51 @@ func detour(r *Run) {
 		mend()
 		c.becomesWhole("a broken link")
 	}
+	c.mustFinish()
+}
+
+// narrowLinks gives each proxy 16 Mbit/s to other regions. Shelves of 12 MiB are then repaired abroad, and a region is drained.
+// Meanwhile every second a small object is written on each shelf whose holder stays.
+func narrowLinks(r *Run) {
+	const stopped = 3 * time.Second
+	c := r.start(size(5, 1, "--replicas", "3"))
+	keys := c.spread(1)
+	for _, p := range c.Members()[:2] {
+		load.Each(rand.Perm(120), 4, func(n int) {
+			noise := make([]byte, 75<<10) // which nothing can compress
+			_, _ = cryptorand.Read(noise)
+			c.repeat(rig.Request{Method: "PUT", Path: fmt.Sprintf("%sweight/%d@%s", objects, n, p.Region), Body: load.JSON(noise)})
+		})
+	}
+	c.steadyStatus()
+	c.Narrow(2 << 20)
+	c.blameFromNow("NET-1")
+	dead, drained := c.In("seoul")[0], c.In("frankfurt")[0]
+	var stops []func()
+	for _, key := range keys {
+		if holder := c.holder(key); holder != dead && holder != drained {
+			stops = append(stops, c.meanwhile(time.Second, func() {
+				began := time.Now()
+				served := c.Insist(addOne(key), patience, holder).Final()
+				if took := time.Since(began); c.Ctx.Err() == nil && (took < stopped || !r.machineWasSlow()) {
+					r.Tally.Check("NET-1", served && took < stopped, "at %v, over narrow links, a write of %s took %v", c.Record.Now(), key, took)
+				}
+			}))
+		}
+	}
+	rig.Kill(dead)
+	dead.Forget()
+	whole := func(without *rig.Proxy) bool {
+		s, _ := c.first().Status()
+		return s.Complete && !slices.ContainsFunc(s.Shelves, func(s rig.Shelf) bool { return slices.Contains(s.Voters, without.Name) || len(s.Healthy) < 3 })
+	}
+	r.Check("NET-1", r.until(2*recovery, func() bool { return whole(dead) }), "over narrow links, the replicas of %s are not rebuilt", dead)
+	r.Logf("repaired at %v", c.Record.Now())
+	drained.MayExit()
+	code, said := c.Command(c.first(), "drain", drained.Region)
+	r.need(code == 0, "fletch drain exits with %d: %s", code, said)
+	r.Check("NET-1", drained.AwaitExit(2*recovery), "over narrow links, %s does not leave", drained)
+	drained.Forget()
+	load.Each(stops, len(stops), func(stop func()) { stop() })
 	c.mustFinish()
 }

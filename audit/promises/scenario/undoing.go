@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"promisecheck/load"
+	"promisecheck/record"
 	"promisecheck/rig"
 )
 
@@ -122,4 +123,59 @@ func erasure(r *Run) {
 	c.startAll(away)
 	gone = r.until(within, func() bool { return len(c.disksWith(erased)) == 0 })
 	r.Check("ERASE-1", gone, "%v after %s has returned, the value is on the disks of %v", within, away, c.disksWith(erased))
+}
+
+// erasedMemory erases a value beside a load, and then searches the memory of each proxy's process.
+func erasedMemory(r *Run) {
+	const receipts = 10 * time.Second
+	c := r.start(size(3, 2, "--receipts", receipts.String()))
+	c.Record.Change(func() { c.Record.Receipts = receipts })
+	secret := c.spreadSecret("customer/77")
+	remembering := func() []*rig.Proxy {
+		return rig.Where(c.Members(), func(p *rig.Proxy) bool {
+			has, err := p.Remembers(secret)
+			r.must(err)
+			return has
+		})
+	}
+	r.need(len(remembering()) >= 3, "the search does not find a value that was just written")
+	l := c.startLoad(40)
+	c.blameFromNow("ERASE-2")
+	restarting := c.Record.Begin(record.Stopped, rig.Names(c.Members())...)
+	code, said := c.Command(c.first(), "erase", "customer/77", "customer/78", "--wait")
+	restarting()
+	c.demand("ERASE-2", "fletch erase --wait", exit(code, said), 0)
+	for key, absent := range map[string]bool{"customer/77": false, "customer/78": true} {
+		named := slices.ContainsFunc(strings.Split(said, "\n"), func(line string) bool { return strings.Contains(line, key) && strings.Contains(line, "absent") })
+		r.Check("ERASE-3", named == absent, "%s was absent is %v, and fletch erase says %q", key, absent, said)
+	}
+	left := remembering()
+	r.Check("ERASE-2", len(left) == 0, "the command has ended, and the value is in the memory of %v", left)
+	c.mustFinish()
+	r.Check("ERASE-2", l.Starved.Load() == 0, "amid the restarts, %d writes never got a final answer", l.Starved.Load())
+}
+
+// erasedOldDisk gives two proxies their disks from before an erasure, and asks them for the feed from the moment that they listen.
+func erasedOldDisk(r *Run) {
+	c := r.start(size(3, 2, "--receipts", "10s"))
+	c.admin("PUT", "/v1/feeds/customers", `{"prefix":"customer/"}`)
+	secret := c.spreadSecret("customer/77")
+	r.sleep(3 * time.Second)
+	_, voters := c.shelfOf("customer/77")
+	old := voters[:2]
+	pages, _ := readFeed(old[0], "customers", from("oldest"))
+	r.need(strings.Contains(pages, secret), "the feed does not have the value: %s", pages)
+	c.each(old, (*rig.Proxy).CopyDisk)
+	code, said := c.Command(c.first(), "erase", "customer/77", "--wait", "--no-restart")
+	r.need(code == 0, "fletch erase exits with %d: %s", code, said)
+	rig.Kill(old...)
+	c.each(old, (*rig.Proxy).RollBack)
+	c.startAll(old...)
+	c.crowd(4, 15*time.Second, func(client int) {
+		if pages, _ := readFeed(old[client%len(old)], "customers", from("oldest")); strings.Contains(pages, "customer/77") {
+			r.Tally.Check("ERASE-4", !strings.Contains(pages, secret), "on an old disk, %s serves an erased value: %s", old[client%len(old)], pages)
+		}
+	})
+	gone := r.until(recovery, func() bool { return len(c.disksWith(secret)) == 0 })
+	r.Check("ERASE-4", gone, "%v after their return, the value is on the disks of %v", recovery, c.disksWith(secret))
 }
