@@ -5,7 +5,7 @@ Nothing bounded a proxy's memory. A txn that writes one small object and gets 15
 of 450 bytes took 15 proxies to 19 GiB. Readers that never read took one proxy to 2.9 GiB. Stored objects had no limit at all.
 
 Limits on each of these would not add up to anything that an operator could size a machine by. So there is one number, `--memory`,
-which [package allowance](../internal/shell/allowance/allowance.go) divides. [The operator's view](../docs/operations.md#memory) has the shares.
+which [package memorybudget](../internal/shell/memorybudget/budget.go) divides. [The operator's view](../docs/operations.md#memory) has the shares.
 
 ## Who is refused
 One threshold would refuse everybody at once, and the client that filled the memory would have stopped all the others. So the

@@ -20,8 +20,8 @@ import (
 	"github.com/halden-market/fletch/internal/cli/place"
 	"github.com/halden-market/fletch/internal/core/atlas"
 	"github.com/halden-market/fletch/internal/dev"
-	"github.com/halden-market/fletch/internal/shell/allowance"
 	"github.com/halden-market/fletch/internal/shell/diagnosis"
+	"github.com/halden-market/fletch/internal/shell/memorybudget"
 	"github.com/halden-market/fletch/internal/shell/server"
 	"github.com/halden-market/fletch/internal/world"
 )
@@ -31,7 +31,7 @@ func init() { commands = append(commands, newDev) }
 func newDev() *cobra.Command {
 	options := dev.Options{Settings: atlas.DefaultSettings()}
 	var traffic bool
-	var memory allowance.Budget
+	var memory memorybudget.Budget
 	var eraseWithin time.Duration
 	cmd := &cobra.Command{
 		Use:     "dev",
@@ -71,7 +71,7 @@ its addresses, and the command that starts each proxy again.`,
 	return cmd
 }
 
-func runDev(ctx context.Context, out io.Writer, options dev.Options, memory allowance.Budget, eraseWithin time.Duration, traffic bool) (err error) {
+func runDev(ctx context.Context, out io.Writer, options dev.Options, memory memorybudget.Budget, eraseWithin time.Duration, traffic bool) (err error) {
 	if err := place.Local("--dir", options.Dir); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halden-market/fletch/internal/shell/allowance"
+	"github.com/halden-market/fletch/internal/shell/memorybudget"
 )
 
 // refusal runs a command whose context has ended, so that one which takes its settings goes no further.
@@ -111,7 +111,7 @@ func TestInitRecordsOnlyWhatCanWork(t *testing.T) {
 }
 
 func TestNoBudgetExceedsTheMemoryThatThereIs(t *testing.T) {
-	for _, c := range []struct{ given, there, want allowance.Budget }{
+	for _, c := range []struct{ given, there, want memorybudget.Budget }{
 		{0, 256 << 20, 0}, {0, 512 << 20, 512 << 20}, {0, 4 << 30, 3 << 30}, {4 << 30, 4 << 30, 4 << 30}, {4 << 30, 2 << 30, 0},
 	} {
 		if got, err := fitMemory(c.given, 1, uint64(c.there)); got != c.want || (err != nil) != (c.want == 0) {

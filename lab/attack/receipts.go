@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/halden-market/fletch/internal/shell/allowance"
+	"github.com/halden-market/fletch/internal/shell/memorybudget"
 )
 
 // These attacks fill memory with receipts, from accounts that each keep within their rate.
@@ -23,7 +23,7 @@ const receiptsLast = 330 * time.Second
 func withReceipts(name, about, function string) Attack {
 	return Attack{
 		Name: name, About: "SIZE accounts each send the first proxy 19 calls a second that " + about, Size: 300,
-		Shoppers: true, Regions: 3, Proxies: 2, MemoryMiB: int64(allowance.Least >> 20), Lasts: receiptsLast,
+		Shoppers: true, Regions: 3, Proxies: 2, MemoryMiB: int64(memorybudget.Least >> 20), Lasts: receiptsLast,
 		Prepare: func(ctx context.Context, t *Target) error {
 			return t.Cluster.Deploy(ctx, "till", fmt.Sprintf(till, "carts/{sub}@"+t.Proxies[0].Region))
 		},

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/halden-market/fletch/internal/core/atlas"
-	"github.com/halden-market/fletch/internal/shell/allowance"
 	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/memorybudget"
 	"github.com/halden-market/fletch/internal/shell/tracing"
 )
 
@@ -43,7 +43,7 @@ type Config struct {
 	TLSNames          []string
 	Limits            api.Limits
 	// Memory sets the limit on data, and those of Limits that are left out. 0 means no limit on data.
-	Memory  allowance.Budget
+	Memory  memorybudget.Budget
 	Tracing tracing.Config
 	// EraseWithin is how long a deleted value may stay on the disk. 0 means erasure.DefaultWithin.
 	EraseWithin time.Duration

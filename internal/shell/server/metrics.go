@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/halden-market/fletch/internal/shell/allowance"
 	"github.com/halden-market/fletch/internal/shell/api"
+	"github.com/halden-market/fletch/internal/shell/memorybudget"
 	"github.com/halden-market/fletch/internal/shell/transport"
 )
 
@@ -17,7 +17,7 @@ type shellMetrics struct {
 	syncs    prometheus.Histogram
 }
 
-func newMetrics(links *transport.Links, memory allowance.Budget, l *loop) *shellMetrics {
+func newMetrics(links *transport.Links, memory memorybudget.Budget, l *loop) *shellMetrics {
 	m := &shellMetrics{registry: prometheus.NewRegistry()}
 	add := promauto.With(m.registry)
 	m.syncs = add.NewHistogram(prometheus.HistogramOpts{

@@ -1,4 +1,4 @@
-package allowance
+package memorybudget
 
 import "testing"
 

@@ -1,5 +1,5 @@
-// Package allowance divides a proxy's memory among its uses. The core learns only the share for data: see package budget.
-package allowance
+// Package memorybudget divides a proxy's memory among its uses. The core learns only the share for data: see package budget.
+package memorybudget
 
 // Budget is the bytes that a proxy's process may have. A budget of 0 means no limit, and all its shares are 0 too.
 type Budget int
