@@ -212,6 +212,25 @@ func TestAllTheReadsOfALostBatchAreSoonSharedAgain(t *testing.T) {
 	})
 }
 
+func TestAFarSharedReadIsNotSentAgainForAnotherShelfsNewLeader(t *testing.T) {
+	runSellOut(t, func(s *sellOut) {
+		far := s.Machine("virginia-3")
+		far.SetSendDelay(300 * time.Millisecond)
+		var read func()
+		read = func() {
+			s.Read(far.Name, s.block)
+			s.After(20*time.Millisecond, read)
+		}
+		read()
+		s.Advance(8 * time.Second)
+		resends, leaders := far.Core().Stats().Resends, handovers(s.Stage)
+		stutter(s.Stage, s.Machine("seoul-2"))
+		if resends = far.Core().Stats().Resends - resends; resends > 0 || handovers(s.Stage) == leaders {
+			t.Errorf("there were %d resends for %d new leaders", resends, handovers(s.Stage)-leaders)
+		}
+	})
+}
+
 func TestARefusedSharedReadCountsAsLost(t *testing.T) {
 	runSellOut(t, func(s *sellOut) {
 		s.hush()

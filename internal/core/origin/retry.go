@@ -56,7 +56,7 @@ func (r *request) seemsLost(now time.Duration) bool {
 	age, w := now-(r.resendAt-r.patience()), r.place.window
 	switch {
 	case w == nil:
-		return r.inDoubt && age >= inTransit
+		return r.inDoubt && age >= max(inTransit, 2*r.sharedTrip)
 	case r.inDoubt:
 		return age >= max(inTransit, w.Slowest())
 	}

@@ -118,6 +118,14 @@ func (s *SharedReads) Seen(shelf object.ShelfID, key object.Key) (value object.V
 	return value, 0, false
 }
 
+// trip is the longest that a shelf's batches have lately taken, or 0.
+func (s *SharedReads) trip(shelf object.ShelfID) time.Duration {
+	if l := s.line(shelf); l != nil {
+		return l.trip
+	}
+	return 0
+}
+
 func (s *SharedReads) line(shelf object.ShelfID) *sharedLine {
 	for _, l := range s.lines {
 		if l.shelf == shelf {
@@ -191,7 +199,7 @@ func (s *SharedReads) send(l *sharedLine) {
 	}
 	holder, left := s.router.Holder(l.shelf), s.env.Now
 	s.requests.start(nil, l.patience(), func(r *request) {
-		r.shared, r.resendAt = true, r.deadline
+		r.shared, r.resendAt, r.sharedTrip = true, r.deadline, l.trip
 		if r.sends == 1 {
 			b.read.Stop, b.read.ReplyTo = stop, s.requests.replyTo(r)
 			s.env.Send(to, &b.read)
