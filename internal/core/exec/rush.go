@@ -74,6 +74,12 @@ func (s *Shelf) inheritBacklog() {
 	}
 }
 
+// AnswersRush reports whether the requests that the shelf answers would make a rush even without a backlog.
+func (x *Executor) AnswersRush() bool {
+	demand, _ := x.shelf.Stats.HotDemand(x.shelf.Env.Now)
+	return int(demand) >= x.shelf.Env.Scale.Of(RushFrom)
+}
+
 // InLargeRush reports whether the shelf's hot objects get more requests than the clients of one proxy could make.
 func (x *Executor) InLargeRush() bool {
 	demand, _ := x.shelf.Stats.HotDemand(x.shelf.Env.Now)

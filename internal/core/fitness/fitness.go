@@ -33,9 +33,6 @@ const (
 // Symptoms lists them all.
 var Symptoms = []Symptom{SlowLinks, Starved, SlowDisk, BadHost}
 
-// MayFollowLoad reports whether a shelf's own load can bring a symptom about.
-func (s Symptom) MayFollowLoad() bool { return s == Starved || s == BadHost }
-
 const (
 	// notice is how long a proxy says that it is unfit before it acts on that. A fault that hits
 	// several proxies is by then known to all of them, so none hands its work to another.

@@ -121,6 +121,3 @@ func (h *handover) inviteUnacknowledged() {
 		h.host.Send(to, &Message{Group: h.id, Type: uint8(raftpb.MsgTimeoutNow), Term: h.term})
 	}
 }
-
-// LedFor is how long this replica has been the leader. It must be that.
-func (g *Group) LedFor() time.Duration { return g.host.Now - g.lead.since }
