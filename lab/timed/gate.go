@@ -92,6 +92,7 @@ func (k *gatekeeper) work() {
 		if k.gate.Crowded() {
 			k.crowdedUntil = p.region.now + admit.GatePatience
 		}
+		k.gate.Overflows = k.overflows
 		k.gate.Polled(p.region.now)
 	}
 	for {

@@ -70,6 +70,9 @@ type Step[T any] struct {
 //
 // Invariant: a request is unread, in a line, or waiting to be refused. Those in lines are exactly those in deadlines.
 type Gate[T any] struct {
+	// Overflows is set while the refused are sent to a neighbour that has room.
+	Overflows bool
+
 	used       time.Duration // of the slice
 	cut        time.Duration // off the slice
 	ranOutAt   time.Duration // when a step first found the slice used up, or 0
@@ -138,8 +141,8 @@ func (g *Gate[T]) Next(now time.Duration) (step Step[T], found bool) {
 		g.ranOutAt = cmp.Or(g.ranOutAt, now)
 		return step, false
 	}
-	if 2*g.used < g.slice() { // a crowd that outruns the share for a whole timeout gets half of each slice too
-		if step, found = g.unread.overdue(now); found {
+	if 2*g.used < g.slice() { // a crowd that outruns the share for too long gets half of each slice too
+		if step, found = g.unread.overdue(g.longestUnread(), now); found {
 			return step, true
 		}
 	}
@@ -181,6 +184,15 @@ func (g *Gate[T]) choreShare() float64 {
 		return choreShare
 	}
 	return min(max(choreCores/g.ration, choreShare), mostChoreShare)
+}
+
+// longestUnread is a whole timeout, since a refusal takes time from work. But one that has its client served next door does more good
+// than a start, for less. Such a client is also back with her next request, where a turn would keep her away.
+func (g *Gate[T]) longestUnread() time.Duration {
+	if g.Overflows {
+		return GatePatience
+	}
+	return DefaultTimeout
 }
 
 func (g *Gate[T]) slice() time.Duration { return Slice - g.cut }
@@ -294,6 +306,9 @@ func (g *Gate[T]) expire(now time.Duration) {
 
 func (g *Gate[T]) refuse(claim Claim, now time.Duration) (retryAfter time.Duration) {
 	g.refused.add(claim.Name)
+	if g.Overflows { // she will not use a turn, and it would put off those of others
+		return 0
+	}
 	last := &g.lastOther
 	if claim.Priority == object.High {
 		last = &g.lastBuyer

@@ -183,6 +183,26 @@ func TestInASurgeAGateWorksAndRefusesTheRestQuickly(t *testing.T) {
 	}
 }
 
+func TestWhileANeighbourHasRoomNobodyStaysUnread(t *testing.T) {
+	m := newModel(t)
+	m.gate.Overflows = true
+	if useful, overdue := m.surge(3); overdue > 0 || useful < 0.6 {
+		t.Errorf("%d refusals are overdue, and it answers %.0f%% of its capacity", overdue, 100*useful)
+	}
+}
+
+func TestThoseWhoAreSentToANeighbourTakeNoTurns(t *testing.T) {
+	m := newModel(t)
+	m.gate.Overflows = true
+	m.surge(2)
+	m.gate.Overflows = false
+	s := crowd(shoppers, 2)
+	m.play(time.Second, s)
+	if far := s.count(func(g *guest) bool { return g.retryAfter > 10*time.Second }); far > 0 || s.refused() == 0 {
+		t.Errorf("%d of the next %d are asked back after over 10 s", far, s.refused())
+	}
+}
+
 // On cores that others share, the work of a whole slice would take so long that admitted requests were sent twice.
 func TestSlicesShrinkWhilePollsAreLongAndThenReturn(t *testing.T) {
 	m := newModel(t)

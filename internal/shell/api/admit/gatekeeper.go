@@ -44,6 +44,8 @@ type Core interface {
 	SpendSpare(time.Duration) bool
 	// Ration is how many cores the proxy gets, if it wants more. Otherwise it is 0.
 	Ration() float64
+	// Overflows is that of the core's last output.
+	Overflows() bool
 }
 
 // Crew does jobs in the order of their coming. No job waits for another that blocks.
@@ -319,7 +321,7 @@ func (k *Gatekeeper) rang() {
 		k.core.NoteCrowd(GatePatience)
 	}
 	k.polling, k.pressed = false, false
-	k.gate.ration = k.core.Ration()
+	k.gate.ration, k.gate.Overflows = k.core.Ration(), k.core.Overflows()
 	k.gate.Polled(k.now())
 	k.proceed()
 }

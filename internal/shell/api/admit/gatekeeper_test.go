@@ -30,6 +30,7 @@ func (h *helpers) CatchUp()                { h.catchUp() }
 func (h *helpers) AwaitRound()             { h.round() }
 func (h *helpers) NoteCrowd(time.Duration) {}
 func (h *helpers) Hurry()                  { h.hurry() }
+func (h *helpers) Overflows() bool         { return false }
 func (h *helpers) Ration() float64         { return h.ration }
 
 func (h *helpers) SpendSpare(cost time.Duration) bool {

@@ -37,9 +37,9 @@ func (u *unread[T]) next(fresh bool, now time.Duration) (Step[T], bool) {
 	})
 }
 
-// overdue takes one that has been unread for a whole timeout.
-func (u *unread[T]) overdue(now time.Duration) (Step[T], bool) {
-	return u.take(func(stack []Step[T]) (at int, wanted bool) { return 0, now-stack[0].Since >= DefaultTimeout })
+// overdue takes one that has been unread for some time.
+func (u *unread[T]) overdue(after, now time.Duration) (Step[T], bool) {
+	return u.take(func(stack []Step[T]) (at int, wanted bool) { return 0, now-stack[0].Since >= after })
 }
 
 func (u *unread[T]) take(choose func(stack []Step[T]) (at int, wanted bool)) (step Step[T], found bool) {
