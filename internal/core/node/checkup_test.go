@@ -108,6 +108,23 @@ func TestABackloggedProxyDivertsOnlyWhileANeighbourHasRoom(t *testing.T) {
 	expect(true, "with room next door")
 }
 
+func TestOnABadHostACrowdedGateSendsClientsAwayThoughRoundsAreShort(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		f := newFixture()
+		f.Crowded = crowded
+		clock := func() fitness.MachineTime { return fitness.MachineTime{Busy: f.Now / 2, Stolen: f.Now / 2} }
+		c := checkup{env: f.Env, host: fitness.Host{Clock: clock}}
+		for range 100 {
+			f.Now += 50 * time.Millisecond
+			c.onPong(2, &wire.Pong{Stamp: f.Now, Fit: true})
+			c.tick(false)
+		}
+		if c.record.Symptom() != fitness.BadHost || c.diverts() != crowded {
+			t.Errorf("crowded is %t, its symptom %q, and diverts %t", crowded, c.record.Symptom(), c.diverts())
+		}
+	}
+}
+
 func TestOnlyABackloggedProxyAsksAYoungerNeighbourForRoom(t *testing.T) {
 	const younger = 2
 	for _, waits := range []bool{false, true} {
