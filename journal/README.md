@@ -275,7 +275,7 @@ Today's design is in [the-gate](the-gate.md) and [true-windows](true-windows.md)
 | [counted-twins](counted-twins.md) | the gate counts and the deep run measures: each timed test, its twin, and the four deep jobs |
 | [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |
-| [a-smaller-core](a-smaller-core.md) | what left the core, what was deleted, where nothing was found, and the parts of a replica |
+| [a-smaller-core](a-smaller-core.md) | what left the core, what was deleted, where nothing was found, and the parts of a replica, a leader and the atlas |
 | [treating-the-peers-fairly](treating-the-peers-fairly.md) | setting up etcd and PostgreSQL as an expert would |
 
 ## Decisions without a file

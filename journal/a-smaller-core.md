@@ -13,7 +13,7 @@ A proxy's core never ran this code. It is no smaller for having moved.
 | `shell/targets`, `shell/patch` | what only the API uses |
 | `golden/since`, `internal/collide` | test equipment |
 
-That is about 1,650 lines. The change feed's store stays, though about 1,600 of its lines have locks or files and no `Node` reaches them: the protocol that repairs a feed is among them, and the simulator runs it.
+That is about 1,650 lines. The change feed's store stayed at first, and [went later](#the-second-search).
 
 ## Deleted
 
@@ -46,3 +46,50 @@ Each part has its own state, and its argument above its type: `raftState`, `foll
 A part acts on the rest through the small interface `driver`. The digest of 30 seeds was the same after each of the two steps.
 
 They stay in one package, since they share Raft's log and configuration. The price is that only review keeps one part out of another's fields.
+
+## The parts of the atlas and of a leader
+| Methods, with those of embedded and generated code | Before | After | Its parts |
+|---|---|---|---|
+| `atlas.Atlas` | 91 | 53 | `Roster` 8, `Electorate` 15, `Losses` 12. The restore, the resumption and an authority now answer for themselves |
+| `custody.Leader` | 137 | 48 | the pipeline, which is 31 of the 48; `Tenure` 14, `Markers` 9 and `Clock` 6, which are new; `Courier`, `Handoff` and `Bulk`, which it used to embed |
+
+For the atlas there were three ways:
+
+| Option | |
+|---|---|
+| Embed structs, flattened in the encoding | Not tried. Every method would still be the atlas's own to a caller |
+| Give the lists types, such as `Shelves` | Our first plan. But the golden files of released versions name each field's type, and may not change |
+| Parts that are made on demand from some fields, as `a.Losses()` | Chosen. Each sees only what it is given, and the compiler inlines the making |
+
+The price is that such a part must not be kept across an edit that adds records. What the atlas has left finds records, or turns one version into the next.
+
+The leader keeps its pipeline embedded, since nearly every line that uses it reads `Draft` or calls `Do`. For any other part a caller now says which it means, as in `leader.Handoff.Give`.
+Whether the shelf may serve had been spread over three files and four fields. `Tenure` has it, below the three ways in which an object can be alive elsewhere.
+
+The digest of 40 seeds was the same after each step, and 202 breakages near the changes still compile. We timed nothing: the lookups and forwarding methods on a checkout's path are all inlined.
+
+## The second search
+The core had 59,967 lines. These steps took it to 57,419. **All of that gain is moves.** With what has moved counted in, it has 60,177, which is 210 more than before.
+
+| Step | Lines of the core |
+|---|---|
+| The atlas's parts and their arguments | +83 |
+| The leader's | +74 |
+| **Moved:** all of `changefeed`, to `internal/changefeed`. It has files and locks, and other goroutines read it | −2,651 |
+| `recording`, the interface by which the core now sees that | +81 |
+| **Moved:** a watcher's cursor to `internal/watchcursor`, and the division of memory to `shell/memorybudget`. No core runs either | −135 |
+| **Deleted:** one unused parameter | 0 |
+
+The simulator still runs the store and the cursor, the linter holds them to the core's rules, and `make coverage` measures them.
+
+We expected a few hundred lines that were dead or written twice. Five searches of the typed syntax found none worth deleting:
+
+| Search | Found |
+|---|---|
+| names that nothing uses, or only tests | methods of interfaces, keys of maps, and fields that golden files pin |
+| fields that are never set, or never read; messages that are handled and never made | a few of old formats, and some for tests |
+| code for versions 1 and 2 | only what reads their data |
+| functions that are nearly alike | nine pairs, most of about ten lines, which differ where it matters |
+| functions that no `Node` reaches | about 400 lines. The rest of those need their packages' private fields, like the paging of a backup's part |
+
+`procedure` has 7,000 lines and some pools, and moving it would have met any number. It stays: a checkout runs it, and the core would then import from outside itself.
