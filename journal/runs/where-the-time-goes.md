@@ -281,3 +281,8 @@ In it the hosts took 16, 26 and 24% on average, but that is not all. These are t
 Both kinds grew slower, also those that hardly waited for a core, and whose pacing the change should least affect. A commit also waits for other proxies' hosts. Only runs in turn on one fleet can settle it.
 
 Neither change is in the code yet.
+
+## Is the slower checkout ours? The question for a tenth of the fleet
+A typical checkout in the sale took 59, 67 and 81 ms on three different fleets. No machine of ours loses time to its host as those do, so only rented ones can tell the code's share from the hosts'.
+**On the same hosts and in turn, is b5aedd17 slower than 96c9bee0, and is the pacer's change why?**
+[A tenth of the sale](../../lab/plans/a-tenth-of-the-sale.json) gives each of 40 proxies the load and the watchers that it has in the whole one.
