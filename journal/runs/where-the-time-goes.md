@@ -286,3 +286,15 @@ Neither change is in the code yet.
 A typical checkout in the sale took 59, 67 and 81 ms on three different fleets. No machine of ours loses time to its host as those do, so only rented ones can tell the code's share from the hosts'.
 **On the same hosts and in turn, is b5aedd17 slower than 96c9bee0, and is the pacer's change why?**
 [A tenth of the sale](../../lab/plans/a-tenth-of-the-sale.json) gives each of 40 proxies the load and the watchers that it has in the whole one.
+
+### It is the hosts'
+40 proxies ran on 16 machines of six cores, for 32 core-hours. The three builds took turns, with seeds 9821 to 9823. Every operation was answered, and all nine histories were right. [The reports](reports/tenth) give these figures for the sale.
+
+| | Checkouts' median, ms | Their p99 | µs an operation | Stolen from the first 90% of proxies, % |
+|---|---|---|---|---|
+| 96c9bee0 | 53, 59, 66 | 261, 261, 356 | 630, 621, 601 | 9, 8, 21 |
+| b5aedd17 | 43, 49, 41 | 247, 276, 284 | 564, 566, 565 | 10, 14, 11 |
+| b5aedd17, whose pacer counts every wait again | 43, 53, 45 | 223, 289, 266 | 568, 544, 557 | 12, 21, 13 |
+
+So the newer code is a quarter quicker at the median, and the same at p99. **We were wrong to suspect a regression,** at least at this size.
+The pacer's change neither gains nor loses: even the old rule put rounds off for only 3 or 4% of the time. So we were also wrong that it explained the first fleet's waits.
