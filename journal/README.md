@@ -42,6 +42,8 @@ Measurements are in [runs/](runs).
 | [first-runs-of-the-target](runs/first-runs-of-the-target.md) | `record-sale` on 400 real proxies, and 1,000 machines of one core |
 | [final-runs-of-the-target](runs/final-runs-of-the-target.md) | those runs on the final code, with bad days and a long run |
 | [where-the-time-goes](runs/where-the-time-goes.md) | the stages of a checkout, and the use of each proxy, in a record sale on 400 |
+| [real-power-cuts](runs/real-power-cuts.md) | 100 machines of one core that lose their power, one by one and all at once |
+| [the-proof](runs/the-proof.md) | the record sale, the peak and the bad days of 0.4.0, on 400 proxies |
 
 ## The foundations
 These were written after the fact.

@@ -17,7 +17,7 @@ Commit d5a9377 ran on a rented machine with 32 virtual AMD EPYC processors, whos
 - The other warnings say that the generator was late: in the warm-up of Fletch's first `hot-block`, for 12 operations of the second `brownout`, and at the last step that held in three searches of the peers, which may therefore hold more.
 
 ## The runs on 400 proxies
-They are [this list](../../../../lab/plans/target.txt), on rented virtual machines: 160 for `record-sale`'s proxies, and 80 for the others'.
+They were played on rented virtual machines: 160 for `record-sale`'s proxies, and 80 for the others'.
 `record-sale-400-3` failed because its generators were released before their histories had been fetched. `flapping-region`'s busiest machines were three quarters full before any fault.
 The report of `ten-minutes` was lost. [The journal](../../final-runs-of-the-target.md) has more.
 
