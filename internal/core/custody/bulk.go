@@ -59,7 +59,10 @@ func newBulk(e *env.Env, router *locate.Router, p *pipeline, group flusher) Bulk
 
 func (b *Bulk) stepsFor(to object.ShelfID) *flow.Steps {
 	if b.steps[to] == nil {
-		b.steps[to] = flow.ThroughLogs()
+		b.steps[to] = flow.ToTaker()
+		if to == b.pipeline.ID() {
+			b.steps[to] = flow.ThroughLogs()
+		}
 	}
 	return b.steps[to]
 }

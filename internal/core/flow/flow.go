@@ -44,6 +44,9 @@ type Window struct {
 	fall time.Duration
 	// noisy is set for a way whose noise counts. Large pieces on a narrow link would make noise by themselves.
 	noisy bool
+	// A mindful window has overshot once it has seen a queue that no noise explains. It then never doubles, and noise no longer
+	// makes it grow: the swings of its own queue pass for noise, in which a full link would look empty.
+	mindful, overshot bool
 }
 
 // Over returns a window for a way whose round trip without a queue is known. A sender that found
@@ -79,7 +82,10 @@ func (w *Window) Confirmed(bytes int, took time.Duration) {
 	if queue > Target/2 {
 		w.wary = calmTrips * w.Size()
 	}
-	if w.wary > 0 {
+	if w.overshot = w.overshot || w.mindful && queue > mostNoise; w.overshot {
+		queue = max(queue, 0)
+	}
+	if w.wary > 0 || w.overshot {
 		growth = min(bytes, int(int64(bytes)*int64(Target-queue)/int64(took)))
 	}
 	// A window that was never filled has not been tried.
@@ -116,4 +122,4 @@ func (w *Window) noise() time.Duration {
 }
 
 // Lost gives up on all that is under way, and starts again at Least.
-func (w *Window) Lost() { *w = Window{base: w.base, noisy: w.noisy} }
+func (w *Window) Lost() { *w = Window{base: w.base, noisy: w.noisy, mindful: w.mindful} }

@@ -92,3 +92,31 @@ func TestAWindowOpensOnAnEmptyLinkBetweenBusyMachines(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3011. A router drops what exceeds its buffer, so a full link shows a queue that swings within the allowance for noise.
+func TestGivesThatHaveFilledALinkGrowOnlyGently(t *testing.T) {
+	const base = 160 * time.Millisecond
+	w, random := ToTaker().window, rand.New(rand.NewPCG(1, 2))
+	trip := func(queue func() time.Duration) {
+		piece := w.Room() / 4
+		w.Sent(4 * piece)
+		for range 4 {
+			w.Confirmed(piece, base+queue())
+		}
+	}
+	for w.Size() < 500<<10 {
+		trip(func() time.Duration { return 0 })
+	}
+	trip(func() time.Duration { return 400 * time.Millisecond })
+	first := w.Size()
+	for range 12 {
+		before := w.Size()
+		trip(func() time.Duration { return time.Duration(random.IntN(100)) * time.Millisecond })
+		if w.Size() > before*6/5 {
+			t.Fatalf("in one round trip it has grown from %d bytes to %d", before, w.Size())
+		}
+	}
+	if w.Size() < 2*first {
+		t.Errorf("it has only grown from %d bytes to %d", first, w.Size())
+	}
+}

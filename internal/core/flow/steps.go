@@ -22,6 +22,9 @@ type step struct {
 // ThroughLogs returns Steps whose window is Noisy.
 func ThroughLogs() *Steps { return &Steps{window: Noisy()} }
 
+// ToTaker is ThroughLogs for gives. Their objects stay in service meanwhile, so they fill a link only once before they go gently.
+func ToTaker() *Steps { return &Steps{window: Window{noisy: true, mindful: true}} }
+
 // Room is how many more bytes may be sent now.
 func (s *Steps) Room(now time.Duration) int {
 	if now-s.moved > Patience { // or it has been idle, and what it knew of the way is old
