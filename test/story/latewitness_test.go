@@ -44,6 +44,22 @@ func TestAnAnswerOnItsWayToASilentProxyHasAWitness(t *testing.T) {
 	})
 }
 
+// A courier has the mark saved in any case, so the last story cannot tell whether the answer has waited for that.
+func TestNoAnswerLeavesForASilentProxyBeforeItHasAWitness(t *testing.T) {
+	story.Run(t, func(s *story.Stage) {
+		d, origin := doomWithSilent(s, "osaka")
+		saves := story.Intercept(s, func(l story.Sent[*wire.SaveMark]) bool { return l.Message.Mark.Shelf == d.id })
+		answers := story.Watch(s, func(l story.Sent[*wire.Answer]) bool { return l.To == origin })
+		write := s.Submit(origin.Name, s.WriteOp(d.key, "1"))
+		if s.Advance(300 * time.Millisecond); answers.Any() {
+			t.Fatal("it has left, and nobody has saved its mark")
+		}
+		saves.End()
+		saves.Deliver(s)
+		s.Finish(write)
+	})
+}
+
 func TestAWitnessThatHasRestartedTakesNoParcelThatItHasDenied(t *testing.T) {
 	story.Run(t, func(s *story.Stage) {
 		d := doom(s)
