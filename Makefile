@@ -107,6 +107,7 @@ race-shell:
 	go test -race -vet=off -timeout 40m ./internal/shell/... ./internal/cli/...
 
 # The race detector makes the stories many times slower.
+race-stories: export GOGC := 400
 race-stories:
 	.ci/each $(PROCESSORS) go test -C test/story -race
 

@@ -919,3 +919,23 @@ Changed by somebody who wrote neither the scenarios nor the product.
 |---|---|---|
 | `frozen-watch`, `frozen-wall-watch` | They count the lease from the arrival of the answer's head, as `openapi.yaml` tells a client to. They used to count from a poll | The poll came 246 to 430 ms later, in 20 runs. The limit is still 2 s. But that error had covered some of the slack of a quiet key, so the new `frozen-busy-watch` writes up to the freeze. It measures 1.74 to 1.88 s, and 2.05 to 2.21 s with a lease that is 0.3 s too long |
 | `archive` | It also has a load, a third operator, more crashes, and kills amid the writes. A value that cannot be parsed is a break, where it gave no verdict | All earlier faults and demands remain |
+
+## The deep jobs, and tests that had become easier
+Nobody but their author has judged these yet. The first seven answer [an earlier list](#easier-and-left-so).
+
+| Test | Change |
+|---|---|
+| The six stories of visitors | They also run at the newest version, with carts that are too large for guests, and demand that no call was one |
+| `TestASwampedHolderRunsAnExpiry`, `TestACallWhoseCartCameLate…` | They count the calls that the holder runs, with the numbers that they had for its helper |
+| `TestACopyOfACallThatVisitsASaleGetsItsOutcome`, `TestAVisitorsLateExpiryRunsOnce` | They bound the sale's work again, but **the old bounds fail,** since 8330c888 deleted their rules. A copy costs two requests and four moves, for one and two. The sale starts a late expiry once, for never. Today's numbers are the bounds |
+| `TestACostlyCallThatIsStoppedInABacklogStillRuns` | **It stopped no call at all.** Eight dearer calls join each burst, and each holder must have stopped some |
+| `TestFloodsOfCallsCostOnlyTime`, `TestCheckoutsInClumpsSurviveFaults` | They demand full holders, and deferred calls or both visits and guests |
+| `TestARestartAfterARegionIsLostIsForetoldNamedAndCured` | It also reads and writes the restarted proxy's own shelf, which must serve just if the status says so |
+| `TestAHomeWithoutRoomForAReplySendsNoGuest`, `TestAShelfOfAFullClusterAsksForRoom…` | Unchanged, and easier than their first forms. They follow rules that have moved |
+| The simulator's limit after the faults | Still 90 s. If only one listing is left, it gets back the pauses that it made after asking proxies that are dead or removed. No seed that passed has changed |
+| `TestAProxyAnswersNoMoreHellosThanItsShareCanPayFor`, `TestABusyLaneCatchesUpAfterAFault` | Unchanged in the gate, and no longer built with the race detector |
+| `FuzzDrawnPrograms` | Each try draws one program, and not 20. So `make fuzz` draws a million. Twenty million would take five hours of a processor |
+| "large packets of one proxy", in `make stress` | The limit is still 2 s, but a wait of under 4 s is now the expected failure of [bug 3010](bugs/bug-3010-a-proxy-without-large-packets-fails-over-late.md) |
+| Two stories of a proxy that counts as silent | Unchanged, but their breakages survived: a courier has the mark saved anyway. Two new stories withhold every witness, and catch them |
+
+The audit's scenarios of feeds no longer have the pause that let a holder hear of a commit before the last read. Their other pauses only space the faults.

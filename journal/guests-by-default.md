@@ -88,4 +88,4 @@ To send it earlier, a home's new leader would have to fence a host on another co
 ## Seeds
 2,830 fresh seeds with a sale of guests ran on these changes as they grew, and one failed, with no wrong answer: `fletch-lab sim --seed 921227496611 --guests on`, at 0ca1205e.
 A listing was unfinished when the time after the faults ran out. It was still advancing, by four keys a page and about a page a second, over the sale's hundreds of keys, and several proxies refused it.
-That looks like a listing too long for the simulator's limit, but it has not been traced, and the limit is unchanged.
+[The cause](runs/the-long-checks.md#what-failed-and-why) was the simulator's client.

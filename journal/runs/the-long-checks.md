@@ -21,3 +21,17 @@
 **With `--feeds`, the checker asks too much in two ways.** Neither has been changed, since nobody was left to check a looser rule. The gate's seeds do not use that flag.
 - Seed 177562608045 compares the voters' copies while writes still go on. The follower that lacked the last record had it 200 ms later.
 - Two of 179 earlier seeds demanded that a page from leaders has a commit, while a leader's disk was stuck. The promise covers only what was confirmed. A story with such a disk fails in the same words, and its write is never answered.
+
+## What failed, and why
+These were traced at b5aedd17.
+
+| Failure | Whose | Cause |
+|---|---|---|
+| `stress`: a lost region | the product's | [Bug 3011](../bugs/bug-3011-a-retirement-overfills-a-link-again-and-again.md), mended |
+| `stress`: one proxy's large packets | the product's | [Bug 3010](../bugs/bug-3010-a-proxy-without-large-packets-fails-over-late.md), open |
+| The count of hellos, under the race detector | the test's | It times a key exchange in its own process, where that took 11 ms. The proxy is built without the detector, and is many times faster |
+| The busy lane, under the race detector | the test's | It takes 270 s of processor time even without. Half is the collector's, and half of the rest the checker's snapshots of 36,000 carts |
+| `fuzz` was too slow | the test's | A try of `FuzzDrawnPrograms` took 19 ms, and one of any other target under 1 ms |
+| Seed 921227496611, at 0ca1205e | the test's | Its last listing needed 96 s of 90. Lowered thresholds left four keys on a page, and its client paused for 0.5 s whenever it drew one of four removed proxies. With that time given back, it passes at that commit |
+
+[The tests' changes](../changed-tests.md#the-deep-jobs-and-tests-that-had-become-easier) are listed for a second reader.

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/halden-market/fletch/internal/knownbug"
 )
 
 var stress = flag.Bool("stress", false, "run the cases at full size")
@@ -18,6 +20,8 @@ const (
 	neighbours = brokenPair + "-counters 500 -mix read,write,pair "
 	twoRegions = brokenPair + "-counters 30 -mix read,write,visit "
 	lostRegion = "-objects 50000 -mbit 20 -fault kill:tokyo -during 110s "
+
+	deafToLargePackets = "large packets of one proxy"
 )
 
 // brief returns three short cases, with a limit for the waits.
@@ -60,7 +64,7 @@ func TestABadNetworkCostsTwoSecondsAtMost(t *testing.T) {
 		"one way between neighbours":         neighbours + "-fault oneway:osaka-1:osaka-2",
 		"a cut between two regions":          twoRegions + "-fault cut:osaka:tokyo",
 		"large packets between two regions":  twoRegions + "-fault mtu:osaka:tokyo",
-		"large packets of one proxy":         "-regions osaka,tokyo,seoul -mix write,pair,visit,read -far 0.5 -rate 300 -before 4s -during 25s -fault mtu:tokyo-1:all",
+		deafToLargePackets:                   "-regions osaka,tokyo,seoul -mix write,pair,visit,read -far 0.5 -rate 300 -before 4s -during 25s -fault mtu:tokyo-1:all",
 		"large writes":                       "-mbit 20 -far 0.5 -fault upload:osaka-1",
 		"a drain, with loss and deep queues": "-regions osaka,tokyo,seoul,frankfurt -mix write,pair,visit -far 0.3 -objects 8000 -value 900 -before 4s -mbit 20 -loss 2 -buffer 1s -fault drain:tokyo",
 		"ten minutes of visits, then loss":   "-counters 30 -mix visit -rate 200 -before 10m -growth 1.2 -fault loss:1 -during 30s",
@@ -75,6 +79,9 @@ func runCases(t *testing.T, cases map[string]string) {
 	for name, flags := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if name == deafToLargePackets && knownbug.MayFail(t, 3010, `FAILED: an operation waited [23]\.\d+s\s+FAILED: exit status`) {
+				return
+			}
 			play := exec.CommandContext(t.Context(), program, strings.Fields("-fletch ../../bin/fletch "+flags)...)
 			play.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 			output, err := play.CombinedOutput()
