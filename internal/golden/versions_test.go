@@ -46,6 +46,15 @@ func TestTheDraftChangesWithEveryChangeOfFormat(t *testing.T) {
 	}
 }
 
+func TestTheFourthReleaseStaysAsItWas(t *testing.T) {
+	if digest := digestOf(t, 4); digest != "4d32e7bb69f81e3d" {
+		t.Errorf("the golden files of version 4 have been edited, and now have the digest %s", digest)
+	}
+	if format.Released < 4 || format.DraftAt(format.At(4)) != "" {
+		t.Error("this build and the fourth release would refuse each other's data folders")
+	}
+}
+
 func TestTheThirdReleaseStaysAsItWas(t *testing.T) {
 	if digest := digestOf(t, 3); digest != format.ThirdRelease || format.ThirdRelease != "914963569d68a05f" {
 		t.Errorf("the golden files of version 3 now have the digest %s, and its name is %s", digest, format.ThirdRelease)

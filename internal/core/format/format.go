@@ -30,7 +30,7 @@ const (
 	// Newest is the highest that it can read. A new cluster starts there.
 	Newest Version = 4
 	// Released is the highest that has been in a release. Formats up to it never change again.
-	Released Version = 3
+	Released Version = 4
 )
 
 // Layout tells releases from the builds before the first one. It is in the handshake and the data

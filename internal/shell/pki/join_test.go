@@ -135,6 +135,9 @@ func TestBadCommandsAreRefused(t *testing.T) {
 		"peer address":                func(p *joinRequest) { p.Addr = "nowhere" },
 		"no join request":             func(p *joinRequest) { p.URL = strings.Repeat("x", maxJoinRequest) },
 	} {
+		if why == "different drafts" && format.Draft() == "" {
+			continue // a release leaves that judgement to the newcomer
+		}
 		p := joinRequest{format.ThisBuild(), good, newcomer.Name, newcomer.Region, newcomer.Addr, newcomer.URL, format.SecondRelease, 0, format.ThirdRelease, format.Names()}
 		change(&p)
 		answer, _ := sendJoinRequest(t.Context(), d.addr, must(joinConfig(good, must(NewKey()))), p)

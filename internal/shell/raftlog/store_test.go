@@ -288,8 +288,14 @@ func TestADiskOfAnotherDraftIsRefused(t *testing.T) {
 }
 
 func TestADraftLeavesNoMarkAtAReleasedVersion(t *testing.T) {
-	if record := string(encodeFormat(format.At(1))); record != "layout 4, cluster version 1, requires 1" {
-		t.Errorf("it writes %q", record)
+	for v, released := range map[format.Version]string{
+		1: "layout 4, cluster version 1, requires 1",
+		3: "layout 4, cluster version 3, requires 3, draft 914963569d68a05f",
+		4: "layout 4, cluster version 4, requires 4",
+	} {
+		if record := string(encodeFormat(format.At(v))); record != released {
+			t.Errorf("it writes %q, and that release %q", record, released)
+		}
 	}
 }
 

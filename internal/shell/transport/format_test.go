@@ -27,17 +27,24 @@ func TestNoLinkIsMadeIfEitherBuildIsTooOld(t *testing.T) {
 	}
 }
 
+// A release has no draft, and must take a later build's names, which it cannot know.
 func TestNoLinkIsMadeWithAnotherDraft(t *testing.T) {
-	if format.Draft() == "" {
-		t.Skip("this build has no draft")
-	}
 	c := planCluster(t, "a", "a")
 	victim := c.node(1)
 	c.start(victim, c.atlas)
 	config := must(pki.NewIdentity(c.node(2).key, c.atlas)).PeerConfig()
 	config.NextProtos = []string{pki.PeerProtocol + "+other", pki.PeerProtocol}
+	theirs := hello{format.Newest, format.Newest, wantLink, 0, 1}
+	if format.Draft() == "" {
+		conn := must(tls.Dial("tcp", victim.addr, config))
+		defer func() { _ = conn.Close() }()
+		c.node(2).kill() // so that the victim's own dialing does not cross this
+		_ = binary.Write(conn, binary.BigEndian, theirs)
+		eventually(t, "a release makes the link", func() bool { return len(victim.linksTo()) == 1 })
+		return
+	}
 	var answer hello
-	_, _ = binary.Decode(intrude(t, victim, config, hello{format.Newest, format.Newest, wantLink, 0, 1}, messageFrom(2)), binary.BigEndian, &answer)
+	_, _ = binary.Decode(intrude(t, victim, config, theirs, messageFrom(2)), binary.BigEndian, &answer)
 	if answer.Kind != sayRefused || victim.Stats().Received > 0 {
 		t.Errorf("the answer is %+v", answer)
 	}
