@@ -939,3 +939,13 @@ Nobody but their author has judged these yet. The first seven answer [an earlier
 | Two stories of a proxy that counts as silent | Unchanged, but their breakages survived: a courier has the mark saved anyway. Two new stories withhold every witness, and catch them |
 
 The audit's scenarios of feeds no longer have the pause that let a holder hear of a commit before the last read. Their other pauses only space the faults.
+
+## The freezing of version 4
+Nobody but their author has judged these yet. A release has no draft, so [what they demand of one](releasing-a-draft.md#the-fourth-release-is-no-draft) had to be said.
+
+| Test | Change |
+|---|---|
+| `TestBadCommandsAreRefused` | A release leaves out the case of another draft, which it does not judge. A draft's build runs it as before |
+| `TestNoLinkIsMadeWithAnotherDraft` | In a release it skipped itself. It now demands the link there |
+| `TestADraftLeavesNoMarkAtAReleasedVersion` | It also pins the records of versions 3 and 4 |
+| Two breakages of drafts | They also set `Released` back, so that there is a draft to guard. Both are caught |
