@@ -35,6 +35,8 @@ type Config struct {
 	Shared bool
 	// Cores, if there are any, are dealt to the proxies in turn. Each then runs on its one alone, by taskset.
 	Cores []string
+	// ClusterVersion is that at which the lab's own program starts a cluster; the newest if 0.
+	ClusterVersion uint16
 }
 
 // None is the argument or the reply of a call that has none.

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/halden-market/fletch/internal/core/format"
 	"github.com/halden-market/fletch/internal/dev"
 	"github.com/halden-market/fletch/lab/rest"
 )
@@ -141,7 +142,10 @@ func (h *Host) siteOf(roster *Roster) (*dev.Site, error) {
 	if err == nil && binary == "" {
 		binary, err = dev.FindBinary()
 	}
-	return &dev.Site{Binary: binary, Dir: dir, Bundle: &roster.Bundle, NoDelays: roster.NoDelays, Seeds: roster.Seeds, TLS: roster.TLS}, err
+	return &dev.Site{
+		Binary: binary, Dir: dir, Bundle: &roster.Bundle, NoDelays: roster.NoDelays, Seeds: roster.Seeds, TLS: roster.TLS,
+		ClusterVersion: format.Version(h.agent.config.ClusterVersion),
+	}, err
 }
 
 func checkSpecs(specs ...dev.Spec) error {

@@ -55,7 +55,8 @@ held. It needs Linux and taskset, and is meant for 32 idle cores. See lab/README
 	set.IntVar(&f.cores, "holder-cores", 4, "cores that the holder has to itself")
 	set.IntVar(&f.generators, "generators", 0, "processes that play the shoppers (default one for five cores)")
 	set.StringVar(&f.jwt, "jwt", "none", "the `algorithm` of shoppers' JWTs: ES256, RS256, EdDSA or none")
-	for _, name := range []string{"feed", "backup-at", "report", "profile", "profile-phase", "fletch", "dir", "keep"} {
+	set.Uint16Var(&f.agent.ClusterVersion, "cluster-version", 0, "start the cluster at this version, unless --fletch is given; 3 has no guests (default the newest)")
+	for _, name := range []string{"hot-first", "feed", "backup-at", "report", "profile", "profile-phase", "fletch", "dir", "keep"} {
 		set.AddFlag(ofRun.Flags().Lookup(name))
 	}
 	root.AddCommand(command)
