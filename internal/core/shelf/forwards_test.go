@@ -11,7 +11,7 @@ import (
 )
 
 func TestForwardsAreOneOrderedMap(t *testing.T) {
-	const many = 10_000
+	const many = hashedForwards
 	f := &New(1).Forwards
 	model, random := map[object.Key]object.Place{}, rand.New(rand.NewPCG(1, 2))
 	for _, setShare := range []float64{0.9, 0.5, 0.02} {
@@ -19,7 +19,11 @@ func TestForwardsAreOneOrderedMap(t *testing.T) {
 			key := object.Key(strconv.Itoa(random.IntN(2 * many)))
 			if random.Float64() < setShare {
 				model[key] = object.Place{Shelf: 1, Moves: object.Moves(n)}
-				f.set(key, model[key])
+				if random.IntN(8) == 0 {
+					f.set(key, model[key])
+				} else {
+					f.setVisitor(key, model[key])
+				}
 			} else {
 				delete(model, key)
 				f.delete(key)
@@ -50,7 +54,7 @@ func BenchmarkForwardsOfVisits(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		key := keys[(i+kept)%len(keys)]
 		f.delete(key)
-		f.set(key, object.Place{Shelf: 1})
+		f.setVisitor(key, object.Place{Shelf: 1})
 		f.Get(keys[i%len(keys)])
 		f.delete(keys[i%len(keys)])
 	}

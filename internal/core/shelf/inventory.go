@@ -128,7 +128,7 @@ func (inv *Inventory) listed(from object.Key) iter.Seq[Item] {
 
 func (inv *Inventory) forwarded(from object.Key) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
-		inv.state.Forwards.tree.Ascend(from, func(key object.Key, place object.Place) bool {
+		inv.state.Forwards.ordered().Ascend(from, func(key object.Key, place object.Place) bool {
 			return yield(Item{Key: key, Kind: Forwarded, Place: place})
 		})
 	}

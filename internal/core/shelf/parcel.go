@@ -33,7 +33,11 @@ func (s *State) give(g *Give) {
 	for i, transfer := range g.Objects {
 		o := new(*s.remove(transfer.Key))
 		o.Moves++
-		s.Forwards.set(o.Key, object.Place{Shelf: parcel.Taker, Moves: o.Moves})
+		if place := (object.Place{Shelf: parcel.Taker, Moves: o.Moves}); o.Home != 0 || transfer.Home != 0 {
+			s.Forwards.setVisitor(o.Key, place)
+		} else {
+			s.Forwards.set(o.Key, place)
+		}
 		o.Home = transfer.Home
 		parcel.Objects[i] = o
 	}
