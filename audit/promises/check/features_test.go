@@ -227,3 +227,15 @@ func TestAReadBehindAFeedIsFound(t *testing.T) {
 		"FEED-10 a consumer had got": func(_ *store, r *record.Reading) { r.Pages[2].Got = r.Pages[0].Got },
 	})
 }
+
+func TestOnlyTheProxysPartOfAWaitCounts(t *testing.T) {
+	doctor(t, func(s *store) *record.Attempt {
+		s.now += time.Minute
+		a := s.do(get("a"))
+		a.Sent, a.AtProxy = a.Got-3*time.Second, time.Second
+		return a
+	}, map[string]func(*store, *record.Attempt){
+		"TIME-1 ended after 2.000": func(_ *store, a *record.Attempt) { a.AtProxy = 2 * time.Second },
+		"TIME-1 ended after 3.000": func(_ *store, a *record.Attempt) { a.AtProxy = 0 },
+	})
+}

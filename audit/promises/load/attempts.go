@@ -60,6 +60,9 @@ func (b *Balancer) pass(r rig.Request, to, other *rig.Proxy, attempt *record.Att
 	r.Body = respell(json.RawMessage(r.Body))
 	reply := to.Send(r)
 	reply.Forwarded, reply.NotSent = true, false
+	if reply.AtProxy != 0 {
+		reply.AtProxy += first.Took
+	}
 	if first.Status == 200 && (reply.Status == 429 || reply.Status == 503) {
 		b.Hidden.Add(1)
 	}
