@@ -135,10 +135,10 @@ root: root-operators root-network
 root-operators root-network: root-%: build
 	go test -C test/$* -tags root -count 1 -vet=off -timeout 30m -v -parallel 4
 
-# Narrow, lossy and broken links at full size, in about 20 minutes. It needs root too.
+# Narrow, lossy and broken links at full size, in 12 to 20 minutes. It needs root too, and each case wants four processors.
 .PHONY: stress
 stress: build
-	go test -C test/network -tags root -count 1 -timeout 60m -v -parallel 3 -run AtMost -stress
+	go test -C test/network -tags root -count 1 -timeout 60m -v -parallel $$(($(PROCESSORS) < 12 ? 3 : $(PROCESSORS) / 4)) -run AtMost -stress
 
 # The audit has its own module, so that it can share no code with what it checks.
 audit:

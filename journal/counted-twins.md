@@ -18,6 +18,7 @@ What only a measurement can show keeps its test and its limits, with the tag `qu
 
 ## The pairs
 Each breakage was seen to be caught. `go run -C test ./mutation -only TEXT` tries one again.
+Those of the first two rows survive on a full machine, so they now name a test with a fake clock.
 
 | Measured | Its twin | The breakage that the twin catches |
 |---|---|---|

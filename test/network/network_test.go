@@ -44,10 +44,12 @@ func TestABriefFaultCostsTenSecondsAtMost(t *testing.T) {
 	runCases(t, brief("10s"))
 }
 
+// needsStress also lets the tests start together, so that the longest does not come last.
 func needsStress(t *testing.T) {
 	if !*stress {
 		t.Skip("`make stress` runs this")
 	}
+	t.Parallel()
 }
 
 func TestABadNetworkCostsTwoSecondsAtMost(t *testing.T) {
@@ -67,28 +69,41 @@ func TestABadNetworkCostsTwoSecondsAtMost(t *testing.T) {
 		deafToLargePackets:                   "-regions osaka,tokyo,seoul -mix write,pair,visit,read -far 0.5 -rate 300 -before 4s -during 25s -fault mtu:tokyo-1:all",
 		"large writes":                       "-mbit 20 -far 0.5 -fault upload:osaka-1",
 		"a drain, with loss and deep queues": "-regions osaka,tokyo,seoul,frankfurt -mix write,pair,visit -far 0.3 -objects 8000 -value 900 -before 4s -mbit 20 -loss 2 -buffer 1s -fault drain:tokyo",
-		"ten minutes of visits, then loss":   "-counters 30 -mix visit -rate 200 -before 10m -growth 1.2 -fault loss:1 -during 30s",
 	})
 }
 
-func runCases(t *testing.T, cases map[string]string) {
-	program := filepath.Join(t.TempDir(), "network")
+func TestLossAfterTenMinutesOfVisitsCostsTwoSecondsAtMost(t *testing.T) {
+	needsStress(t)
+	runCase(t, build(t), "-counters 30 -mix visit -rate 200 -before 10m -growth 1.2 -fault loss:1 -during 30s")
+}
+
+func build(t *testing.T) (program string) {
+	program = filepath.Join(t.TempDir(), "network")
 	if _, err := command(t.Context(), "go", "build", "-o", program, "."); err != nil {
 		t.Fatal(err)
 	}
+	return program
+}
+
+func runCases(t *testing.T, cases map[string]string) {
+	program := build(t)
 	for name, flags := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if name == deafToLargePackets && knownbug.MayFail(t, 3010, `FAILED: an operation waited [23]\.\d+s\s+FAILED: exit status`) {
 				return
 			}
-			play := exec.CommandContext(t.Context(), program, strings.Fields("-fletch ../../bin/fletch "+flags)...)
-			play.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-			output, err := play.CombinedOutput()
-			t.Logf("%s:\n%s", flags, output)
-			if err != nil {
-				t.Fatal(err)
-			}
+			runCase(t, program, flags)
 		})
+	}
+}
+
+func runCase(t *testing.T, program, flags string) {
+	play := exec.CommandContext(t.Context(), program, strings.Fields("-fletch ../../bin/fletch "+flags)...)
+	play.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	output, err := play.CombinedOutput()
+	t.Logf("%s:\n%s", flags, output)
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -67,3 +67,47 @@ func TestAStrangersShareIncludesItsWritesAndItsWaking(t *testing.T) {
 		})
 	}
 }
+
+// idleListener has a new connection whenever it is asked.
+type idleListener struct{ net.Listener }
+
+func (idleListener) Accept() (net.Conn, error) {
+	c, _ := net.Pipe()
+	return c, nil
+}
+
+func TestHellosAtThePeerPortGetAQuarterOfACoreWhateverTheyCost(t *testing.T) {
+	for _, takes := range []time.Duration{HandshakeCost, 10 * HandshakeCost} {
+		synctest.Test(t, func(t *testing.T) {
+			port := PeerPort(idleListener{})
+			var sockets []*peerSocket
+			for range 200 {
+				c, err := port.Accept()
+				if err != nil {
+					t.Fatal(err)
+				}
+				sockets = append(sockets, c.(*peerSocket))
+			}
+			var strangers sync.WaitGroup
+			var hellos atomic.Int64
+			began := time.Now()
+			for _, s := range sockets {
+				strangers.Go(func() {
+					defer s.Rest()
+					for ; s.Spend(HandshakeCost) == nil && time.Since(began) < time.Second; hellos.Add(1) {
+						time.Sleep(takes)
+						s.Rest()
+					}
+				})
+			}
+			time.Sleep(time.Second)
+			if cores := float64(hellos.Load()) * takes.Seconds(); cores < 0.2 || cores > 0.27 {
+				t.Errorf("hellos of %v took %.2f cores", takes, cores)
+			}
+			for _, s := range sockets {
+				_ = s.Close()
+			}
+			strangers.Wait()
+		})
+	}
+}
