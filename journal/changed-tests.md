@@ -939,6 +939,8 @@ Nobody but their author has judged these yet. The first seven answer [an earlier
 | "large packets of one proxy", in `make stress` | The limit is still 2 s, but a wait of under 4 s is now the expected failure of [bug 3010](bugs/bug-3010-a-proxy-without-large-packets-fails-over-late.md) |
 | Two stories of a proxy that counts as silent | Unchanged, but their breakages survived: a courier has the mark saved anyway. Two new stories withhold every witness, and catch them |
 | Two breakages of the share for hellos | They survived on a full machine. `TestHellosAtThePeerPortGetAQuarterOfACoreWhateverTheyCost` catches both on a fake clock |
+| `TestWhatAnEntryOnceHeldIsNeverReplayedAsAWrite`, `TestADamagedManifestBringsBackNoEntryThatWasReplaced` | **They had ceased to test,** since the front log kept their small records from Pebble. They now also run without it |
+| `TestAPausedHolderDoesNotGoOnWithFollowersOnCopiedFiles` | Unchanged, but its breakage survived, and we did not trace what else stops that holder. A test of one Raft group catches it |
 | `make stress` | It runs a case for each four processors, and starts the longest first. Cases and limits are the same |
 
 The audit's scenarios of feeds no longer have the pause that let a holder hear of a commit before the last read. Their other pauses only space the faults.

@@ -35,3 +35,7 @@ These were traced at b5aedd17.
 | Seed 921227496611, at 0ca1205e | the test's | Its last listing needed 96 s of 90. Lowered thresholds left four keys on a page, and its client paused for 0.5 s whenever it drew one of four removed proxies. With that time given back, it passes at that commit |
 
 [The tests' changes](../changed-tests.md#the-deep-jobs-and-tests-that-had-become-easier) are listed for a second reader.
+
+## The mutations, whole
+All 1,356 ran in one go at b5aedd17, eight at a time, in the spare time of a full machine. That took 51 minutes, and 19,850 s of processor time, which 32 idle cores have in 11 minutes. Their folder stayed under 4 GB when we looked.
+**Eight were not caught:** one no longer compiled, two survive on a full machine, and five had come to be hidden from their tests. Each was then seen to be caught, one by one. None showed a fault of the product.

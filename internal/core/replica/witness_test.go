@@ -59,6 +59,27 @@ func TestALeaderCountsNoOldDisksThatHaveForgottenItsSuccessor(t *testing.T) {
 	}
 }
 
+// Here no witness knows of the successor, but its voters can tell that their files are copies.
+func TestALeaderCountsNoCopiedFilesThatHaveForgottenItsSuccessor(t *testing.T) {
+	g := five(t)
+	older := map[id]func(){3: g.backup(3), 4: g.backup(4), 5: g.backup(5)}
+	cut := g.isolate(1, 2)
+	g.commit(g.leader(3, 4, 5), "confirmed")
+	for _, n := range []id{3, 4, 5} {
+		g.node(n).onCopy = true
+		older[n]()
+	}
+	if g.node(1).LeaderTerm() == 0 {
+		t.Fatal("the first leader has stepped down too soon for this test")
+	}
+	cut.end()
+	g.node(1).Propose([]byte("in its place"))
+	g.staysLeaderless()
+	if g.has(1, "in its place") {
+		t.Error("the deposed leader has committed")
+	}
+}
+
 // Nobody outside knew of the entry, so the group goes on without it. Then the one disk that has it returns.
 func TestAReplicaOfAForgottenTermSetsItsLogAside(t *testing.T) {
 	for _, later := range []int{0, 1, 50} {

@@ -138,6 +138,10 @@ func TestADamagedManifestStopsTheStartOrLosesNothing(t *testing.T) {
 
 // An old disk has a log that once existed, and Raft mends that. It cannot mend one that never did.
 func TestADamagedManifestBringsBackNoEntryThatWasReplaced(t *testing.T) {
+	withAndWithoutFront(t, damageManifestOfReplacedEntries)
+}
+
+func damageManifestOfReplacedEntries(t *testing.T, version format.Version) {
 	entries := func(term, from, to uint64) (w replica.Write) {
 		w.Group, w.Vote = 1, &replica.Vote{Term: term}
 		for index := from; index <= to; index++ {
@@ -147,7 +151,7 @@ func TestADamagedManifestBringsBackNoEntryThatWasReplaced(t *testing.T) {
 	}
 	fs := vfs.NewCrashableMem()
 	d := start(t, Config{FS: fs})
-	check(t, d.SaveAtlas(&atlas.Atlas{Version: 3, Format: format.At(format.Newest)}))
+	check(t, d.SaveAtlas(&atlas.Atlas{Version: 3, Format: format.At(version)}))
 	check(t, d.write(entries(2, 1, 3))) // a leader's, which never commit
 	flushOften(t, d)
 	check(t, d.write(entries(3, 1, 3))) // its successor's
@@ -280,4 +284,14 @@ func TestAStoreOfTheSecondLayoutIsRefused(t *testing.T) {
 func witnessText(record uint64) []byte {
 	text := binary.BigEndian.AppendUint64(nil, record)
 	return binary.BigEndian.AppendUint32(text, crc32.Checksum(text, castagnoli))
+}
+
+// withAndWithoutFront is for a test of Pebble's files, which small records reach only late if there is a front log.
+func withAndWithoutFront(t *testing.T, test func(*testing.T, format.Version)) {
+	for name, version := range map[string]format.Version{"without": frontSince - 1, "with": format.Newest} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, version)
+		})
+	}
 }

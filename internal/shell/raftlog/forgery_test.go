@@ -38,6 +38,10 @@ func asciiChunk(fill func(*pebble.Batch) error) []byte {
 }
 
 func TestWhatAnEntryOnceHeldIsNeverReplayedAsAWrite(t *testing.T) {
+	withAndWithoutFront(t, crashAfterLookalikes)
+}
+
+func crashAfterLookalikes(t *testing.T, version format.Version) {
 	for name, text := range map[string][]byte{
 		"harmless":          bytes.Repeat([]byte{'e'}, 26),
 		"delete-all-groups": asciiChunk(func(b *pebble.Batch) error { return b.DeleteRange([]byte{groupPrefix}, []byte{groupPrefix + 1}, nil) }),
@@ -45,10 +49,11 @@ func TestWhatAnEntryOnceHeldIsNeverReplayedAsAWrite(t *testing.T) {
 		"seven-bytes":       legacyChunk(nil), // which fit in an operation's ID
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			fs := vfs.NewCrashableMem()
 			d := start(t, Config{FS: fs})
 			defer d.close(t)
-			check(t, d.SaveAtlas(&atlas.Atlas{Version: 3, Format: format.At(format.Newest)}))
+			check(t, d.SaveAtlas(&atlas.Atlas{Version: 3, Format: format.At(version)}))
 			index := uint64(0)
 			for range 5 { // until Pebble would reuse the files of older logs
 				index++
