@@ -47,6 +47,7 @@ func (f *timedFlags) add(set *pflag.FlagSet) {
 	set.IntVar(&f.config.Cores, "cores", 8, "cores of each machine, which has up to ten proxies of one region")
 	set.Float64Var(&f.config.Slowdown, "slowdown", 1, "multiply all costs of processor time")
 	set.Float64Var(&f.config.Weak.Slowdown, "weak-slowdown", 0, "multiply those of the first region once more")
+	set.Float64Var(&f.config.Weak.Holder, "weak-holder", 0, "multiply those of whichever proxy holds event 0 once more")
 	set.Float64Var(&f.config.Weak.Bandwidth, "weak-bandwidth", 0, "the `megabytes` that a machine of the first region can send in a second")
 	set.BoolVar(&f.config.SkipCheck, "no-check", false, "keep no history, and check nothing")
 	set.DurationVar(&f.config.Until, "until", 0, "stop at this time of the play, without a report")
