@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/halden-market/fletch/internal/core/object"
+	"github.com/halden-market/fletch/internal/core/wire"
 )
 
 // mostPassing is how many urgent requests in a row may pass one whose turn has come.
@@ -65,6 +66,19 @@ func (l *lane) push(a arrival) {
 		at = sort.Search(at, func(i int) bool { return (*l)[i].turn() > turn })
 	}
 	*l = slices.Insert(*l, at, a)
+}
+
+// popReads removes the first reads, up to some number.
+func (l *lane) popReads(most int) (reads []arrival) {
+	*l = slices.DeleteFunc(*l, func(a arrival) bool {
+		_, isRead := a.message.(*wire.Read)
+		taken := isRead && len(reads) < most
+		if taken {
+			reads = append(reads, a)
+		}
+		return taken
+	})
+	return reads
 }
 
 func (l *lane) pop() arrival {

@@ -17,6 +17,7 @@ import (
 // Some losses leave no news here, as on a link between two other proxies. A request that is one of a few in its window
 // is therefore sent again after longestTrip, which can fill no queue. For a crowd there is lostAfter. The windows keep waits
 // far below that, and such a retry has a place in one. So even then a holder gets only a window's worth in that time.
+// But each of many origins has several windows for one holder, so no retry but that to a new leader goes while a queue explains the silence.
 
 const (
 	// lostAfter leaves a request that was silently lost a second for its retry, of the three that a bad day allows.
@@ -34,6 +35,7 @@ const (
 )
 
 func (t *tracker) transmit(r *request) {
+	r.firstSent, r.lastSent = cmp.Or(r.firstSent, t.env.Now), t.env.Now
 	r.sends++
 	r.misses++
 	r.resendAt = t.env.Now + r.patience()
@@ -67,6 +69,11 @@ func (r *request) seemsLost(now time.Duration) bool {
 func (r *request) mayBeQueued(now time.Duration) bool {
 	w := r.place.window
 	return w != nil && w.Full(now) && now-(r.resendAt-r.patience()) < w.Slowest()
+}
+
+// behindQueue is the same by the answers to any other requests, in whichever window.
+func (t *tracker) behindQueue(r *request) bool {
+	return t.env.Now-r.lastSent < queueSwing*t.queues.before(r.keys...)
 }
 
 // benignRetry reports whether the try under way is the first since a change of leader.
@@ -135,7 +142,7 @@ func (t *tracker) resend() {
 				t.windows.renew(&r.place)
 				t.retry(r)
 			}
-		case (r.seemsLost(now) || now >= r.resendAt && !r.mayBeQueued(now)) && t.findPlace(r) && t.mayProbe(r):
+		case (r.seemsLost(now) || now >= r.resendAt && !r.mayBeQueued(now)) && !t.behindQueue(r) && t.findPlace(r) && t.mayProbe(r):
 			t.retry(r)
 		}
 	}

@@ -434,7 +434,7 @@ func (s *Stats) WantRate(key object.Key, now time.Duration) float32 {
 // backlog and operations do not, so nothing is contested behind one.
 func (s *Stats) Contested(key object.Key, now time.Duration) bool {
 	u := s.uses[key]
-	return u != nil && !lately(u.queuedAt, now) && s.WantRate(key, now) >= max(contestedFrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
+	return u != nil && !s.Backlogged(now) && s.WantRate(key, now) >= max(contestedFrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
 }
 
 // Presume raises an object's rate to at least some value.
