@@ -69,8 +69,8 @@ func (x *Executor) SlowForHot() bool {
 
 // inheritBacklog has a new leader go by what its proxy has heard from the last. Otherwise it would pass for idle, and hand the shelf on.
 func (s *Shelf) inheritBacklog() {
-	if s.Router.Rush(s.ID).Wait >= admission.Step {
-		s.Stats.InheritBacklog(s.Env.Now)
+	if rush := s.Router.Rush(s.ID); rush.Wait >= admission.Step {
+		s.Stats.InheritBacklog(rush.Demand, s.Env.Now)
 	}
 }
 

@@ -239,3 +239,20 @@ func TestCheckoutsPassAnyBacklogOfHoldsWithoutStarvingIt(t *testing.T) {
 		t.Errorf("a round did %d requests, and of the holds %v", len(worker.done), holds)
 	}
 }
+
+func TestReadsPassABacklogButAFloodOfThemLeavesItHalfOfEachRound(t *testing.T) {
+	const firstRead, passing = 10 * roundWork, roundWork * int(admission.WriteCost/admission.ReadCost) / readShare
+	worker := &recorder{}
+	q := workQueue{env: newFixture().Env, worker: worker}
+	for id := range uint64(firstRead) {
+		q.take(3, request(id))
+	}
+	for id := range uint64(10 * passing) {
+		q.take(3, &wire.Read{ReplyTo: wire.ReplyTo{RequestID: firstRead + id}})
+	}
+	q.beginRound(false)
+	q.drain()
+	if reads := slices.Index(worker.done, 0); reads != passing || len(worker.done)-reads != roundWork/2 {
+		t.Errorf("the round did %d reads, and then %d writes", reads, len(worker.done)-reads)
+	}
+}

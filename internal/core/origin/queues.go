@@ -56,6 +56,9 @@ func (qs *queues) before(keys ...object.Key) (trip time.Duration) {
 	return trip
 }
 
+// long reports whether that is more than any trip on a healthy cluster.
+func (qs *queues) long(keys ...object.Key) bool { return qs.before(keys...) >= longestTrip }
+
 func (qs *queues) regionOf(id object.ShelfID) (region atlas.RegionID) {
 	if s := qs.env.View.Shelf(id); s != nil {
 		region = s.Region

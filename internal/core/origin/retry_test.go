@@ -287,3 +287,43 @@ func TestASilentHolderOfHotObjectsGetsOneRetryAtATime(t *testing.T) {
 		t.Errorf("after an answer, only %d have been sent again", b.Resends)
 	}
 }
+
+// answerAfter has a request of a window of its own answered, which says that it has waited for some part of its trip.
+func (b *burst) answerAfter(trip, waited time.Duration) {
+	r := b.start(anyKey, time.Minute, func(*request) {}, func(wire.Message) bool { return true })
+	r.firstSent -= trip
+	b.Hear(r.id, &wire.Answer{Waited: waited})
+}
+
+func TestAQueueThatAnotherWindowHasMetHoldsRetriesBackForTwiceTheTrip(t *testing.T) {
+	const trip = 3 * time.Second / 2
+	b := newBurst(admission.FirstSize)
+	b.answerAfter(trip, 2*admission.Target)
+	b.Doubt()
+	if b.advance(queueSwing*trip - 10*time.Millisecond); b.Resends != 0 {
+		t.Fatalf("%d were sent again into the queue", b.Resends)
+	}
+	if b.advance(10 * time.Millisecond); b.Resends != admission.FirstSize {
+		t.Errorf("%d were sent again in the end", b.Resends)
+	}
+	if b.advance((queueMemory - queueSwing) * trip); b.queues.before(anyKey...) != 0 {
+		t.Error("the queue is never forgotten")
+	}
+}
+
+func TestALongTripWithoutAQueueHoldsNoRetryBack(t *testing.T) {
+	b := newBurst(1)
+	b.answerAfter(lostAfter, 0)
+	if b.advance(longestTrip); b.Resends != 1 {
+		t.Errorf("it was sent again %d times", b.Resends)
+	}
+}
+
+func TestAQueueHoldsBackNoRetryToANewLeader(t *testing.T) {
+	b := newBurst(1)
+	b.answerAfter(lostAfter, lostAfter)
+	b.sent[0].leaderChanged, b.sent[0].resendAt = true, 0
+	if b.resend(); b.Resends != 1 {
+		t.Errorf("it was sent again %d times", b.Resends)
+	}
+}

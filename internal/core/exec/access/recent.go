@@ -35,7 +35,7 @@ func (t *RecentWrites) Wrote(key object.Key, now time.Duration) {
 
 // Inherit counts the last of the recent writes as present demand, for the objects that are still held.
 // The rate of a sale's also stands in for the shelf's load. So the rush goes on with the new leader's
-// first answer, and no other shelf seems a better host for it. A weak holder's sale shows only by its hot objects, and needs that too.
+// first answer, and no other shelf seems a better host for it.
 func (s *Stats) Inherit(t *RecentWrites, held func(object.Key) bool, now time.Duration) {
 	last := t.writes[(t.next+len(t.writes)-1)%len(t.writes)].at
 	if int(t.rate.read(now)) >= s.Scale.Of(saleWrites) {
@@ -53,8 +53,5 @@ func (s *Stats) Inherit(t *RecentWrites, held func(object.Key) bool, now time.Du
 	span := max(last-first, shortestSpan)
 	for key, count := range counts {
 		s.Presume(key, float32(count-2)/float32(span.Seconds()), now)
-		if s.Rate(key, now) >= Hot {
-			s.remote = t.rate
-		}
 	}
 }

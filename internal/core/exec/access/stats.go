@@ -316,8 +316,12 @@ func (s *Stats) Queued(now time.Duration, keys ...object.Key) {
 	}
 }
 
-// InheritBacklog takes the word of the shelf's last leader that it had one.
-func (s *Stats) InheritBacklog(now time.Duration) { s.queuedAt = now }
+// InheritBacklog takes the word of the shelf's last leader that it had one, and of its demand. Until it has
+// served some, any other shelf with a busy object would otherwise seem a better host for the sale.
+func (s *Stats) InheritBacklog(demand float32, now time.Duration) {
+	s.queuedAt = now
+	s.remote = meter{now, max(s.remote.read(now), demand)}
+}
 
 // Backlogged reports whether requests for the shelf's hot objects have lately come out of a backlog.
 func (s *Stats) Backlogged(now time.Duration) bool { return lately(s.queuedAt, now) }
