@@ -167,11 +167,11 @@ func (t *tracker) takePlace(r *request) bool {
 	return true
 }
 
-// mayProbe lets one retry at a time go to a silent holder of hot objects, and counts it. Each origin may have only a few requests
-// there, but all origins have, and their retries together would keep a weak holder from ever answering one.
+// mayProbe lets one retry at a time go to a silent holder of hot objects or of a long queue, and counts it. Each origin may have
+// only a few requests there, but all origins have, and their retries together would keep a weak holder from ever answering one.
 func (t *tracker) mayProbe(r *request) bool {
 	w, now := r.place.window, t.env.Now
-	if w == nil || !r.place.hot || !w.Silent(now) || t.shares(r) {
+	if w == nil || !w.Silent(now) || !r.place.hot && !t.queues.long(r.keys...) || t.shares(r) {
 		return true
 	}
 	if now < w.probeAt {
