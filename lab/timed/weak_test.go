@@ -2,6 +2,7 @@ package timed
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -45,5 +46,29 @@ func TestASaleSurvivesAWeakHolderAndItsDeath(t *testing.T) {
 	}
 	if last := r.Phases[6]; last.Over1sShare > 0.01 {
 		t.Errorf("long after the rush, %.0f%% of the operations wait over a second", 100*last.Over1sShare)
+	}
+}
+
+// The holder of a sale carries it with little to spare, until its region is cut off for three seconds. Its successor is as weak.
+func TestAWeakHolderWorksOffTheBacklogOfACut(t *testing.T) {
+	isLong(t)
+	plan, err := os.ReadFile("../plans/flapping-holder.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := workload.Parse(plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := Config{Weak: Weakness{Holder: 9}, SkipCheck: true}
+	if config.Layout, err = w.Lay(12, 4); err != nil {
+		t.Fatal(err)
+	}
+	r, err := Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if last := r.Phases[2]; last.Over1sShare > 0.1 {
+		t.Errorf("nine seconds after the cut, %.0f%% of the operations wait over a second, and %.0f a second are answered", 100*last.Over1sShare, float64(last.AnsweredPerS))
 	}
 }
