@@ -39,8 +39,6 @@ const (
 	// A sale is not: nearly all its operations come to it.
 	contestedFrom  = 1.2
 	contestedShare = 0.25
-	// backlogFactor is how many times more than it serves a shelf with a backlog is taken to be asked.
-	backlogFactor = 8
 	// rateMemory is the time constant of rates.
 	rateMemory = 2 * time.Second
 	// Demand by region is remembered for demandMemory or demandUses, whichever is longer.
@@ -387,15 +385,6 @@ func (s *Stats) RatesIfHot(keys []object.Key, now time.Duration) (rates []float3
 // RemoteRate is the rate of the shelf's operations that come from other regions.
 func (s *Stats) RemoteRate(now time.Duration) float32 { return s.remote.read(now) }
 
-// RemoteDemand is what other shelves weigh this one by. Behind a backlog the rate shows only what is served, and a sale
-// would go piece by piece to any shelf that serves about as much.
-func (s *Stats) RemoteDemand(now time.Duration) float32 {
-	if s.Backlogged(now) {
-		return backlogFactor * s.RemoteRate(now)
-	}
-	return s.RemoteRate(now)
-}
-
 // Load is the shelf's operations a second, with its reads counted by what they cost.
 func (s *Stats) Load(now time.Duration) float32 { return s.work.read(now) }
 
@@ -446,7 +435,7 @@ func (s *Stats) WantRate(key object.Key, now time.Duration) float32 {
 }
 
 // Contested reports whether other regions ask for an object more often than it can be lent. Wants pass a
-// backlog and operations do not, so nothing is contested behind one.
+// backlog and operations do not, so nothing is contested on a shelf that has one.
 func (s *Stats) Contested(key object.Key, now time.Duration) bool {
 	u := s.uses[key]
 	return u != nil && !s.Backlogged(now) && s.WantRate(key, now) >= max(contestedFrom, u.Rate(now)*contestedShare) && u.Share(s.region) < 0.5
