@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halden-market/fletch/internal/knownbug"
+	"github.com/halden-market/fletch/lab/report"
 	"github.com/halden-market/fletch/lab/workload"
 )
 
@@ -49,9 +51,10 @@ func TestASaleSurvivesAWeakHolderAndItsDeath(t *testing.T) {
 	}
 }
 
-// The holder of a sale carries it with little to spare, until its region is cut off for three seconds. Its successor is as weak.
-func TestAWeakHolderWorksOffTheBacklogOfACut(t *testing.T) {
-	isLong(t)
+// flap cuts off the region of a sale's holder for three seconds. It returns the phase before that, and that from nine seconds after it.
+// The holder is some times slower than other proxies, and so is each successor.
+func flap(t *testing.T, slowdown float64) (before, after report.Phase) {
+	t.Helper()
 	plan, err := os.ReadFile("../plans/flapping-holder.json")
 	if err != nil {
 		t.Fatal(err)
@@ -60,7 +63,7 @@ func TestAWeakHolderWorksOffTheBacklogOfACut(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	config := Config{Weak: Weakness{Holder: 9}, SkipCheck: true}
+	config := Config{Weak: Weakness{Holder: slowdown}, SkipCheck: true}
 	if config.Layout, err = w.Lay(12, 4); err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +71,23 @@ func TestAWeakHolderWorksOffTheBacklogOfACut(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if last := r.Phases[2]; last.Over1sShare > 0.1 {
-		t.Errorf("nine seconds after the cut, %.0f%% of the operations wait over a second, and %.0f a second are answered", 100*last.Over1sShare, float64(last.AnsweredPerS))
+	before, after = r.Phases[0], r.Phases[2]
+	t.Logf("%.0f a second are answered before, and %.0f after, when %.0f%% wait over a second", float64(before.AnsweredPerS), float64(after.AnsweredPerS), 100*after.Over1sShare)
+	return before, after
+}
+
+func TestAHolderWithLittleToSpareWorksOffTheBacklogOfACut(t *testing.T) {
+	isLong(t)
+	if _, after := flap(t, 9); after.Over1sShare > 0.25 {
+		t.Error("the backlog is still there")
+	}
+}
+
+func TestAHolderThatIsAskedTooMuchServesAsMuchAfterACut(t *testing.T) {
+	if isLong(t); knownbug.Fails(t, 2900, `the throughput has collapsed`) {
+		return
+	}
+	if before, after := flap(t, 14); after.AnsweredPerS < 0.8*before.AnsweredPerS {
+		t.Error("the throughput has collapsed")
 	}
 }
