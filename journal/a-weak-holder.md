@@ -105,17 +105,29 @@ Late loans and a centre that says that it is full were not tried again: [going-h
 - **No wait is bounded while demand stays above capacity.** The backlog grows by the difference, and the refused wait their turns. Checkouts go first, so holds wait longest.
 
 ## The fourth collapse: retries through windows that were never full
-[On 400 real proxies](runs/where-the-time-goes.md), `flapping-region` ended with seoul-9 receiving 74,000 messages a second, and running 640 operations. **The changes below are not in the code yet. They make that collapse rarer, and do not end it.**
+[On 400 real proxies](runs/where-the-time-goes.md), `flapping-region` ended with seoul-9 receiving 74,000 messages a second, and running 640 operations. **A holder that can do what it is asked now recovers. One that is asked much more can still collapse,** which is [bug 2900](bugs/bug-2900-a-failover-undoes-an-overloaded-sale.md).
 
 ### The real run
 - **Why it had two shelves.** Shelf 373 is Osaka's. Its home found its host bad, and handed it to seoul-9 before the load began. It stayed there until that lost its quorum, 127 s later. The metrics do not show that seoul-9's own shelf was hot too.
 - **Why it was 68% busy before any fault.** Its host took 42% of its time at the start of that phase, and 23% at its end. Procedures took 8% of the thread. For 3,100 runs a second it also handled 22,000 messages, 790 moves and 650 requests of its own clients. There is no profile.
 - **In the last phase** the origins sent 53,000 requests again each second, and 99,000 were under way at its end. The guests that seoul-9 declined had risen from 1 to 260 a second, and 1,800 operations gathered in Stockholm.
 
-### The bed
-400 simulated proxies play the workload's traffic with 200 events, 120,000 carts and 30,000 operations a second, beside the whole sale. After 4 s Osaka is cut off for 3 s.
-Whichever proxy holds the sale's counter is some times slower. That, and the counts of messages by kind, were a temporary change to the simulator.
-Without the cut, a holder that is seven times slower carries the load. With it, the successor got this in the ninth second, and ran 554 operations:
+### The beds
+`--weak-holder` slows whichever proxy holds the sale's counter. After 4 s Osaka is cut off for 3 s. All beds play the traffic of `flapping-region`, with its whole sale.
+
+| Bed | Proxies | Other operations a second; events | |
+|---|---|---|---|
+| small | 12 regions of 4 | 3,000; 12, with a skew of 2 | `lab/plans/flapping-holder.json`, and two tests in `lab/timed/weak_test.go` |
+| wide | 20 of 10 | 8,000; 20, with a skew of 2 | at 7 it asks about as much as the small one at 11 |
+| large | 40 of 10 | 30,000; 200 | |
+
+```sh
+bin/fletch-lab sim --workload lab/plans/flapping-holder.json --regions 12 --proxies 4 --weak-holder 9 --no-check --busiest 1
+```
+
+The counter is looked for once a second, so a sale that moves has a strong holder for a moment, and blocks that leave it have one for good. Some runs recover that way. Runs near the edge differ widely.
+
+In the large bed, a holder that is seven times slower carries the load without the cut. With it, the old code's successor got this in the ninth second, and ran 554 operations:
 
 | Of 24,800 messages | |
 |---|---|
@@ -130,33 +142,58 @@ Without the cut, a holder that is seven times slower carries the load. With it, 
 Half came from the proxies of its own region. So the rule for a silent holder of hot objects covered one retry in twenty.
 
 ### The causes
-| The decision | Its wrong input | The change |
+| | The decision | Its wrong input | Now |
+|---|---|---|---|
+| a | A request is one of a few, and is sent again after 0.8 s, or sooner on any news of a loss | its own window's count and waits. One holder's requests are in a dozen windows at each origin. Most are nearly empty, and see few answers | an answer that has met a queue holds back its origin's retries to that region, but for those to a new leader, for twice its whole trip. It is believed for four times that trip |
+| p | Only a silent holder of hot objects gets one retry at a time | few requests were known to be hot | behind a queue of 0.8 s, so does any silent window |
+| b | A read waits in the work queue | that windows bound such reads. Each waited for seconds behind operations, and brought retries and copies | reads of objects that are not known to be hot go first, for up to half of a round |
+| e | The merged reads of a distant hot object need no window | that they are few. They were 6,000 a second | behind a queue of 0.8 s they need one, unless a rush shares them |
+| t | Nor do the reads of a stranded shelf | that it has no queue. Its queue was why it seemed stranded, and we infer that these were the 25,000 reads a second that it then got | the same |
+| c | Nothing is contested behind a backlog | only objects that some origin knew as hot were behind it | the whole shelf is |
+| j | A shelf with far more remote operations hosts a call | a successor that had just caught up had counted none, and lent 14 of the sale's objects in one round | it inherits the demand with the backlog |
+| w | A silent shelf's replicas are asked for its leader every 0.4 s | to a full proxy all shelves seem silent. That was a tenth of its messages | every 3 s, while its rounds are long |
+| g | A call whose objects are all far away goes to the last of them | the cut region's shoppers so went to the holder first, and only then to their carts | to the first, if that can send it as a guest |
+
+### What they gain
+A cell has the operations that wait at the end, in thousands, for each seed. Under 1 wait on a healthy cluster, and 2 or 3 as the shelf returns home. The small bed ran for 20 s, and the wide one for 16.
+
+| | Small, at 9 | Small, at 11 | Wide, at 7 | Large, at 7 |
+|---|---|---|---|---|
+| before | 59, 32, 2.8 | 36 after 16 s | 23, 71 | 169 |
+| a, b, e | 0.8, 0.7, 0.9 | 30, 4.7, 13 | | |
+| and c, and a first form of j | 0.9, 0.7, 2.6 | 5.5, 12, 1.6 | | |
+| and t, with queues kept by region | | | 91 | 142 |
+| and p, w | | | 70, 61 | |
+| **all** | 2.9, 0.7, 0.8 | 19, 5.4 | **10, 42** | |
+
+At 9 the origins sent 8,000 to 19,000 requests again, against 16,000 to 308,000. The first three changes need each other. On a bed like the small one, where the old code left 56,000 waiting, there were 35,000 without e, 19,000 without b, 58,000 without a and b, and 2,800 with all.
+Those runs also had c and p, and all but the first had "every busy object is hot", below. t, j and w were not timed alone: each answers something that a trace showed.
+
+**What they cost.** The record sale and its kill, cut to 11 s on 60 simulated proxies, has the same figures for each second until the last.
+
+**On real processes,** eight proxies and their generator shared five cores of a busy machine, with 4,000 operations a second. The region was cut off, and the successor then stopped for 70 ms of every 100. All histories were right.
+
+| During the faults, on two seeds | Over 1 s | Checkouts' p99, s |
 |---|---|---|
-| A request is one of a few, and is sent again after 0.8 s, or sooner on any news of a loss | its own window's count and waits. An origin without an arrow takes the window of the key's bucket, so one holder's requests are in a dozen windows at each of 400 origins. Most are nearly empty, and see few answers | an answer that has met a long queue holds back all retries of its origin, to twice its whole trip, but for those to a new leader. Meanwhile any silent window gets one retry at a time |
-| A read waits in the work queue | that windows bound such reads. Each waited for seconds behind operations, and brought retries and copies | only the reads of hot objects wait |
-| Nothing is contested behind a backlog | only objects that some origin knew as hot were behind it. Others left for the centre, and a chased operation took two of the sale's blocks after them | the whole shelf is |
+| before | 1.0%, 34% | 1.4, 4.8 |
+| now | 1.3%, 3.5% | 1.2, 1.3 |
 
-One run in each cell, of 20 s. It has the operations that wait at the end; the retries that were not shared reads; and the elections, of which the cut explains eleven.
-
-| Slowdown, seed | Before | With all three |
-|---|---|---|
-| 5.5, 1 | 18,100 and rising; 84,000; 11 | 6,600; 32,000; 11 |
-| 6.25, 2 | 80,800; 393,000; 14 | 43,100 and level; 45,000; 11 |
-| 7, 1 | 109,000 | **120,000**; 554,000; 16 |
-
-About 1,600 wait on a healthy cluster. At 5.5, seed 2 recovered without any change. Runs near this edge differ widely, so these are few. Nothing was run on real processes.
+A third run of the new code shared those cores with simulations too. Each proxy got a sixth of a core, and 14,000 operations were never answered. The old code was not run so.
 
 ### What failed
-- **Going by the wait that an answer reports,** and not by its trip. A full holder cannot tell how long a request lay in its sockets. At 6.25 that left 116,000 waiting.
-- **Either of the first two changes alone,** in their first forms. At 7 each made over 650,000 retries, and both together 67,000.
-- **Doubling each request's wait for a retry.** It cured a bed of 120 proxies, and at 5.5 left 67,000 waiting after 18 s.
-- **Letting reads pass only once the queue is 0.4 s long.** At 7 it made 547,000 retries, against 33,000.
-- **One retry at a time to every silent window.** It helped those first forms, and gained nothing with the trip. It would also delay the recovery from an ordinary loss.
+- **Going by the wait that an answer reports,** and not by its trip. A full holder cannot tell how long a request lay in its sockets.
+- **Believing in a queue for 2.55 s.** The large bed then left 120,000 waiting, against 61,000 to 79,000.
+- **Doubling each request's wait for a retry.** It cured a bed of 120 proxies, and not the large one.
+- **Letting reads pass only once the queue is 0.4 s long.** That made 547,000 retries, against 33,000.
+- **Letting the reads of hot objects pass too.** It left 22,000 and 59,000 waiting, against 2,800 and 29,000.
+- **A window for merged reads behind any queue.** `TestReadsOfADistantHotObjectPassItsFullHoldersWindow` showed the refusals that this costs.
+- **Every busy object behind a backlog is hot,** whatever its origin knows. It spreads the backlog to the proxy's other shelves. The small bed at 9 left 2,000 to 4,000, and the wide one 76,000.
+- **Weighing a shelf with a backlog eight times,** so that no other takes its objects. The wide bed left 22,000 and 56,000, against 10,000 and 42,000.
+- **Holding back the retries that another shelf's new leader brings.** It left 14,000 and 75,000, against the same.
 
 ### What is left
-- **The first forms did better at 7,** with 61,000 to 79,000 waiting. They believed in a queue for four times its length, and the last one does for 2.55 s. Try that first.
-- **First tries are not bounded either.** With almost no retries, the queue at 6.25 was still 6 s long, and wants and parcels were a third of the messages. The many windows that lead to one holder still admit too much.
-- **A chased operation carries even hot objects** to a shelf that has declined its want.
-- **Each shelf that returns home puts every request in doubt,** and the sale's own shelf returns in the midst of its backlog.
-- **A flood of reads of objects that are not hot** now meets only the gate and the windows. The audit's scenarios and fresh seeds have not been run with that.
-- The cut of six proxies at 90% of their capacity is still not traced.
+- **First tries are still not bounded.** A window shrinks only by its own answers, and the worst burst comes in the second after a failover, before there are any. Nothing that we thought of would have spared the region's healthy shelves.
+- **A successor that is asked too much loses its sale.** In the wide bed the counter often went to the centre within four seconds. Calls then visit, and wants, their repeats and parcels take over a third of the holder's messages.
+- **The sale's shelf returns home in the midst of its backlog,** and each shelf that returns puts every request in doubt.
+- **A retry of a queued request costs its holder only its arrival,** as before. But arrivals are most of what a collapsed holder does, so only the origins can spare it.
+- **A loss between two other proxies takes longer to mend** in a region that has a queue: twice the trip, and not 0.8 or 2 s.
