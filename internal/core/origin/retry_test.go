@@ -303,8 +303,8 @@ func TestAQueueThatAnotherWindowHasMetHoldsRetriesBackForTwiceTheTrip(t *testing
 	if b.advance(queueSwing*trip - 10*time.Millisecond); b.Resends != 0 {
 		t.Fatalf("%d were sent again into the queue", b.Resends)
 	}
-	if b.advance(10 * time.Millisecond); b.Resends != admission.FirstSize {
-		t.Errorf("%d were sent again in the end", b.Resends)
+	if b.advance(10 * time.Millisecond); b.Resends != 1 {
+		t.Errorf("then %d were sent again into the silence at once", b.Resends)
 	}
 	if b.advance((queueMemory - queueSwing) * trip); b.queues.before(anyKey...) != 0 {
 		t.Error("the queue is never forgotten")
