@@ -98,7 +98,7 @@ Late loans and a centre that says that it is full were not tried again: [going-h
 
 ## What is left
 - **Faults at 90% of the capacity still outlast their cause on shared cores.** `fletch-lab overload` ran once, with six proxies on two cores of a busy machine. After a kill all was answered, and admitted checkouts had a p99 of 849 ms, but waits took 16 s to be normal.
-  After a cut of 5 s, 60,000 operations were open 20 s later. We stopped that run unchecked, and did not trace it.
+  After a cut of 5 s, 60,000 operations were open 20 s later. We stopped that run unchecked. [A later entry](faults-near-capacity.md) has the trace.
 - **A link that the sale fills still makes its proxy unfit.** With 10 MB a second, the shelf went to Seoul after 6 s, where it was served, and came back after the probation. From inside, a full link looks like a slow one. Only the windows could tell, by emptying it for a moment.
 - **A region that is twenty times slower** has no time even for its fixed costs. It collapses as before, until the shelf has left it.
 - **Windows begin too wide for a weak holder.** 120 origins have 5,760 places, which were 5 s of its work. They close only as those are answered.

@@ -92,6 +92,21 @@ We had assumed that starvation belongs to the proxy. It can as well belong to th
 - **A proxy that stands in for another keeps the shelf for 15 s,** even if it is starved. It still hands it back, and still yields for slow links or a slow disk.
 - **A new leader is sent four times the last one's credit,** not everything, and may throttle from its first moment. The stutter costs 2,600 refusals for that in the simulator, and ends no later.
 
+## Only a sale stays on a bad host
+On 400 real proxies, the first of those rules [held six ordinary shelves on bad hosts](runs/where-the-time-goes.md#the-far-resends-were-not-the-tail) for up to 14 s. [The rule](../internal/core/node/standin.go) and its neighbour had three wrong inputs.
+
+| The decision | Its wrong input | Now |
+|---|---|---|
+| A stand-in on a bad host keeps a shelf | that any shelf may be why its host takes so much | only one that has answered 4,000 requests a second for hot objects there |
+| It does so for 15 s | the age of its term, which an election that it won began anew | the time since another last led |
+| A proxy that stays full on a bad host diverts its clients | the length of its rounds, which the gate keeps short by keeping clients waiting | a crowded gate counts too |
+
+We first meant to know a sale by the shelf being swamped. But a backlog is enough for that, and long rounds give one to any shelf with a hot object.
+A stand-in that is stopped again and again still keeps any shelf. A sale that an election gives to a bad host may now leave at once, since it has yet to show itself there.
+
+Shelves cannot go round. Each goes only to a voter that is fit, and a bad host stays unfit after it is relieved. In a story where every host that takes a shelf turns bad, none gets it twice, and it comes to rest.
+**No gain is measured,** since neither simulator has hosts that really steal. The risk of the third change is that more clients land on neighbours that are nearly full.
+
 ## What is left
 - The first 2 s of a fault are as bad as before. Most of that is the evidence and the notice. A swamped proxy's own shoppers took 9 s to get clear of it.
 - An unfit proxy that keeps up is still the origin for its own shoppers, and their requests still pay for its faults.

@@ -2,7 +2,7 @@
 
 State: open
 
-**For users.** A crowd of twice the capacity, or about three times on HTTP/2, comes faster than a proxy of one core can refuse it. The proxy keeps selling, but some requests and new connections hear nothing for 10 s, and waits stay long after the surge. On four cores, a full proxy then sells more than in 86c36ac3, but answers up to a fifth fewer operations, or two fifths if its users' tokens overflow their cache. A fleet that shares its cores with such a crowd can still collapse while that lasts. Leave [room for the peak](../../docs/overload.md#sizing-a-fleet).
+**For users.** A crowd of twice the capacity, or about three times on HTTP/2, comes faster than a proxy of one core can refuse it. The proxy keeps selling, but some requests and new connections hear nothing for 10 s, and waits stay long after the surge. On four cores, a full proxy then sells more than in 86c36ac3, but answers up to a fifth fewer operations, or two fifths if its users' tokens overflow their cache. A fleet that shares its cores with such a crowd can still collapse while that lasts. Near its capacity, a small fleet may also [stay slow after a fault](../faults-near-capacity.md). Leave [room for the peak](../../docs/overload.md#sizing-a-fleet).
 
 Found by: a review of the design, with a surge on one machine
 

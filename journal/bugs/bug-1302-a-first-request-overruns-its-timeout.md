@@ -17,6 +17,4 @@ The throttle makes that begin at its share of the processor, and not at all of i
 
 **Test.** `TestTheFirstRequestOfAConnectionKeepsItsTimeout` is expected to fail.
 
-**Sending the refused to a neighbour may make it worse.** At 9e088a31, 4,000 clients began every write at one proxy that had a quarter of a core, and remembered no 503.
-3,677 of 82,494 attempts heard nothing for 5 s, and 3,065 in a second run at 4402b22a. In one run at cc0da9d5 none did, and 73 were late.
-The p99 of whole operations was 8.6 s there, and about 5.5 s here. The cause was not traced.
+**Sending the refused to a neighbour made it worse for a time.** Up to 4% of the attempts at one starved proxy then heard nothing for 5 s. [That is mended](../faults-near-capacity.md#two-wrong-inputs-at-the-gate).

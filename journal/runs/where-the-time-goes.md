@@ -280,7 +280,7 @@ In it the hosts took 16, 26 and 24% on average, but that is not all. These are t
 
 Both kinds grew slower, also those that hardly waited for a core, and whose pacing the change should least affect. A commit also waits for other proxies' hosts. Only runs in turn on one fleet can settle it.
 
-Neither change is in the code yet.
+Both changes are now in the code: 75ca8ecc for the reads, and [33be68d5 for the stand-ins](../fitness.md#only-a-sale-stays-on-a-bad-host). They were written anew, and only stories show them.
 
 ## Is the slower checkout ours? The question for a tenth of the fleet
 A typical checkout in the sale took 59, 67 and 81 ms on three different fleets. No machine of ours loses time to its host as those do, so only rented ones can tell the code's share from the hosts'.
