@@ -242,6 +242,7 @@ Today's design is in [the-gate](the-gate.md) and [true-windows](true-windows.md)
 | [the-shortcut](the-shortcut.md) | running procedures without the interpreter |
 | [the-shortcuts-own-values](the-shortcuts-own-values.md) | values that need no allocation, and why hot values are not kept decoded |
 | [batches-between-rounds](batches-between-rounds.md) | where a full holder's time goes, guests that run while the thread does other work, and the last figures of one event |
+| [calls-that-are-no-guests](calls-that-are-no-guests.md) | what visits have won back since guests became the default, and what each part would cost in lines |
 | [batches](batches.md) | running calls in one order on all spare processors, why they did not replace speculation at first, and the benchmark of one holder |
 | [pacing-by-load](pacing-by-load.md) | when rounds are spaced out, and by how much |
 | [fresh-memory](fresh-memory.md) | why another thread fetches the memory that a busy heap grows into |

@@ -30,7 +30,7 @@ The table [had served](rushes.md) a holder that every buyer's cart visited. Thos
 | `BenchmarkForwardsOfVisits` | 0.5 to 0.7 | 2.5 to 3.4 |
 | `BenchmarkCommitOfVisits` | 2.3 to 2.7 | 3.3 to 4.3 |
 
-The digest of 30 seeds is unchanged. The simulator does not charge for maps, so it could not show a cost, and we ran no sale on real proxies.
+The digest of 30 seeds is unchanged. The simulator does not charge for maps, so it could not show a cost, and we ran no sale on real proxies. One later lost a ninth by the tree, so [visitors' forwards are hashed again](calls-that-are-no-guests.md).
 
 ## Where little was found
 - `deadcode` and `unused` found about 100 lines in all, and `duplicates` nothing outside generated code.

@@ -77,7 +77,7 @@ An ordinary day has no rush, and so no guests. Six simulated seconds at 100,000 
 
 **The price** is paid by sales that cannot have guests: transactions, calls that name the hot object first, and any sale before `raise-version 4`.
 Their procedures run on the core's thread, and each visit has its own parcel. That costs them three tenths of their capacity, as the last row below shows.
-Those batches would probably win back most of it, since they once held 21,600.
+[Over half of that has since been won back](calls-that-are-no-guests.md).
 
 Early rejections stay. They answer 100,000 calls a second, which is more than twice what a holder can.
 
