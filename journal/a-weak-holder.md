@@ -105,7 +105,7 @@ Late loans and a centre that says that it is full were not tried again: [going-h
 - **No wait is bounded while demand stays above capacity.** The backlog grows by the difference, and the refused wait their turns. Checkouts go first, so holds wait longest.
 
 ## The fourth collapse: retries through windows that were never full
-[On 400 real proxies](runs/where-the-time-goes.md), `flapping-region` ended with seoul-9 receiving 74,000 messages a second, and running 640 operations. **A holder that can do what it is asked now recovers. One that is asked much more can still collapse,** which is [bug 2900](bugs/bug-2900-a-failover-undoes-an-overloaded-sale.md).
+[On 400 real proxies](runs/where-the-time-goes.md), `flapping-region` ended with seoul-9 receiving 74,000 messages a second, and running 640 operations. **The changes below cure a simulated bed of 48 proxies, and help one of 200. That of 400 still collapses,** which is [bug 2900](bugs/bug-2900-a-failover-undoes-an-overloaded-sale.md).
 
 ### The real run
 - **Why it had two shelves.** Shelf 373 is Osaka's. Its home found its host bad, and handed it to seoul-9 before the load began. It stayed there until that lost its quorum, 127 s later. The metrics do not show that seoul-9's own shelf was hot too.
@@ -164,12 +164,15 @@ A cell has the operations that wait at the end, in thousands, for each seed. Und
 | and c, and a first form of j | 0.9, 0.7, 2.6 | 5.5, 12, 1.6 | | |
 | and t, with queues kept by region | | | 91 | 142 |
 | and p, w | | | 70, 61 | |
-| **all** | 2.9, 0.7, 0.8 | 19, 5.4 | **10, 42** | |
+| **all** | 2.9, 0.7, 0.8 | 19, 5.4 | 10, 42 | **157** |
+| all, with one queue for all regions, a window for merged reads behind any queue, and the first form of j | | | | 51 |
+
+The last row is one run, which was recovering until its shelf returned home. We kept queues by region so that a failover elsewhere is as quick as before, and do not know whether that or chance made the difference. **Try that first.**
 
 At 9 the origins sent 8,000 to 19,000 requests again, against 16,000 to 308,000. The first three changes need each other. On a bed like the small one, where the old code left 56,000 waiting, there were 35,000 without e, 19,000 without b, 58,000 without a and b, and 2,800 with all.
-Those runs also had c and p, and all but the first had "every busy object is hot", below. t, j and w were not timed alone: each answers something that a trace showed.
+Those runs also had c, and all but the first had "every busy object is hot", below. t, j and w were not timed alone: each answers something that a trace showed.
 
-**What they cost.** The record sale and its kill, cut to 11 s on 60 simulated proxies, has the same figures for each second until the last.
+**What they cost.** The record sale and its kill, cut to 11 s on 60 simulated proxies, has the same figures for each second until the last. A short `peak` on 30 has the same checkouts, to a tenth of a millisecond.
 
 **On real processes,** eight proxies and their generator shared five cores of a busy machine, with 4,000 operations a second. The region was cut off, and the successor then stopped for 70 ms of every 100. All histories were right.
 
@@ -187,8 +190,8 @@ A third run of the new code shared those cores with simulations too. Each proxy 
 - **Letting reads pass only once the queue is 0.4 s long.** That made 547,000 retries, against 33,000.
 - **Letting the reads of hot objects pass too.** It left 22,000 and 59,000 waiting, against 2,800 and 29,000.
 - **A window for merged reads behind any queue.** `TestReadsOfADistantHotObjectPassItsFullHoldersWindow` showed the refusals that this costs.
-- **Every busy object behind a backlog is hot,** whatever its origin knows. It spreads the backlog to the proxy's other shelves. The small bed at 9 left 2,000 to 4,000, and the wide one 76,000.
-- **Weighing a shelf with a backlog eight times,** so that no other takes its objects. The wide bed left 22,000 and 56,000, against 10,000 and 42,000.
+- **Every busy object behind a backlog is hot,** whatever its origin knows. It spreads the backlog to the proxy's other shelves. It gained nothing in the small bed or the wide one.
+- **Weighing a shelf with a backlog eight times,** so that no other takes its objects (4c448422). The wide bed left 22,000 and 56,000, against 10,000 and 42,000.
 - **Holding back the retries that another shelf's new leader brings.** It left 14,000 and 75,000, against the same.
 
 ### What is left

@@ -84,7 +84,7 @@ func TestAHolderWithLittleToSpareWorksOffTheBacklogOfACut(t *testing.T) {
 }
 
 func TestAHolderThatIsAskedTooMuchServesAsMuchAfterACut(t *testing.T) {
-	if isLong(t); knownbug.MayFail(t, 2900, `the throughput has collapsed`) {
+	if isLong(t); knownbug.Fails(t, 2900, `the throughput has collapsed`) {
 		return
 	}
 	if before, after := flap(t, 13); after.AnsweredPerS < 0.8*before.AnsweredPerS {
