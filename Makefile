@@ -317,9 +317,10 @@ $(RELEASES:%=old-clients-%): old-clients-%: build bin/.old/%/fletch
 		FLETCH_BINARY=$(CURDIR)/bin/fletch node --test dist/test/cluster.test.js dist/test/browser.test.js
 	cd $(OLD)/clients/python && FLETCH_BINARY=$(CURDIR)/bin/fletch python3 -B -m unittest tests.test_cluster
 
-# Keeps data folders and a backup that the last release writes, for test/e2e/kept_test.go. PORT is the first of 20 that no kept data has.
-keep: bin/.old/$(lastword $(RELEASES))/fletch
-	go test -C test -count 1 ./e2e -run '^TestKeepTheData' -keep $(abspath $<) -keep-port $(PORT) $(KEEP_FLAGS)
+# Keeps the data folders and a backup that this tree's program writes, under the release's NAME. PORT is the first of 20 ports, which tests do not draw.
+keep: build
+	mkdir -p bin/.kept/$(NAME) && cp bin/fletch bin/.kept/$(NAME)
+	go test -C test -count 1 ./e2e -run '^TestKeepTheData' -keep $(abspath bin/.kept/$(NAME)/fletch) -keep-port $(PORT) $(KEEP_FLAGS)
 
 # Makes up the release after this one by the recipe in CONTRIBUTING.md, upgrades to it, and checks that slips in that recipe are noticed.
 next-release: next-upgrade next-slips

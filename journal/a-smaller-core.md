@@ -80,6 +80,8 @@ The core had 59,967 lines. These steps took it to 57,419. **All of that gain is 
 | **Moved:** a watcher's cursor to `internal/watchcursor`, and the division of memory to `shell/memorybudget`. No core runs either | −135 |
 | **Deleted:** one unused parameter | 0 |
 
+Changes to overload, visits and narrow links then added 371. **So release 0.4.0 has 57,790 lines, and misses the 57,516 by 274.**
+
 The simulator still runs the store and the cursor, the linter holds them to the core's rules, and `make coverage` measures them.
 
 We expected a few hundred lines that were dead or written twice. Five searches of the typed syntax found none worth deleting:

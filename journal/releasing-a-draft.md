@@ -29,3 +29,6 @@ This is the first build since 1261a67a without a draft, and the tests of drafts 
 One skipped itself, and a third no longer noticed its breakage. Each now says what a release must do. Two breakages make the build a draft again, since a release has no such check to break.
 
 With the version frozen, the rolling upgrade from 86c36ac3 and back checked 110,288 operations, of which none failed. Both ways from the older releases passed, and so did the upgrade to a made-up version 5.
+
+**What is kept.** `make keep` used to build a released commit, so a release's real data could be kept only after it had gone out. It now takes the tree's own program. `kept/0.4.0` is from that of 23c43b2b.
+Our first test of it waited in vain for the cluster to serve. These folders can tell that they have been unpacked, and so wait for `fletch confirm-disk`, as the manual says. The test now runs that.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -28,7 +29,7 @@ import (
 	"github.com/halden-market/fletch/internal/shell/raftlog"
 )
 
-// Each folder of keptFolder has what the real program of one commit wrote, and is never made again. See keep_test.go.
+// Each folder of keptFolder has what the real program of one commit or release wrote, and is never made again. See keep_test.go.
 const (
 	keptFolder  = "testdata/kept"
 	keptFile    = "expected.json"
@@ -102,15 +103,35 @@ func newHeir(t *testing.T, commit string) *heir {
 	return h
 }
 
-func (h *heir) start(t *testing.T, options dev.Options) {
+func (h *heir) takeMessages(t *testing.T) {
 	h.serveWarehouse(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h.messages.mu.Lock()
 		h.messages.seen[r.Header.Get("Webhook-Id")] = true // the earlier build has had its refusal
 		h.messages.mu.Unlock()
 		h.messages.ServeHTTP(w, r)
 	}))
+}
+
+func (h *heir) start(t *testing.T, options dev.Options) {
 	h.cluster = start(t, options)
 	h.api = h.at("seoul-1")
+}
+
+// confirmCopies does what the manual asks of one who has unpacked all of a cluster's folders. From version 4 on they can tell.
+func confirmCopies(t *testing.T, options dev.Options) {
+	options.Binary = binary
+	c, err := dev.Launch(options)
+	check(t, err)
+	defer c.Stop()
+	for _, p := range c.Processes() {
+		eventually(t, func() error {
+			if output, err := exec.CommandContext(within(t), binary, "confirm-disk", p.Name, "--data", p.Data).CombinedOutput(); err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
+	}
+	check(t, c.WaitSettled(within(t)))
 }
 
 func (h *heir) unpack(t *testing.T) (dir string) {
@@ -121,23 +142,32 @@ func (h *heir) unpack(t *testing.T) (dir string) {
 
 func TestTheFirstReleasesFoldersStillServe(t *testing.T) {
 	t.Parallel()
-	expectFoldersToServe(t, "1261a67a")
+	expectFoldersToServe(t, "1261a67a", 1)
 }
 
 func TestTheSecondReleasesFoldersStillServe(t *testing.T) {
 	t.Parallel()
-	expectFoldersToServe(t, "4fe11fcb")
+	expectFoldersToServe(t, "4fe11fcb", 2)
 }
 
 func TestTheThirdReleasesFoldersStillServe(t *testing.T) {
 	t.Parallel()
-	expectFoldersToServe(t, "86c36ac3")
+	expectFoldersToServe(t, "86c36ac3", 3)
 }
 
-func expectFoldersToServe(t *testing.T, commit string) {
+func TestTheFourthReleasesFoldersStillServe(t *testing.T) {
+	t.Parallel()
+	expectFoldersToServe(t, "0.4.0", 4)
+}
+
+func expectFoldersToServe(t *testing.T, commit string, version format.Version) {
 	h := newHeir(t, commit)
 	options := h.shape()
 	options.Dir = h.unpack(t)
+	h.takeMessages(t)
+	if version >= 4 {
+		confirmCopies(t, options)
+	}
 	h.start(t, options)
 	h.expectFollowUpsToRun()
 	h.expectAccess()
@@ -149,14 +179,10 @@ func expectFoldersToServe(t *testing.T, commit string) {
 		t.Errorf("the module's first version is %q (%v)", earlier.Source, err)
 	}
 
-	t.Log("the version rises, and all start again from disks that both builds have written to")
-	eventually(t, func() error {
-		if status := h.admin().types("status", 0, ""); !strings.Contains(status, "Every proxy supports version") {
-			return errors.New(status)
-		}
-		return nil
-	})
-	h.admin().types(fmt.Sprint("raise-version ", format.Newest), 0, "The cluster is at version")
+	t.Log("the version rises if it can, and all start again from disks that both builds have written to")
+	if version < format.Newest {
+		h.raiseVersion()
+	}
 	h.Stop()
 	h.cluster = start(t, options)
 	h.api = h.at("osaka-1")
@@ -167,10 +193,21 @@ func expectFoldersToServe(t *testing.T, commit string) {
 	h.expectNewWrites()
 }
 
+func (h *heir) raiseVersion() {
+	eventually(h.t, func() error {
+		if status := h.admin().types("status", 0, ""); !strings.Contains(status, "Every proxy supports version") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	h.admin().types(fmt.Sprint("raise-version ", format.Newest), 0, "The cluster is at version")
+}
+
 func TestEarlierBuildsBackupsStillRestore(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"52a7f88", "1261a67a", "4fe11fcb", "86c36ac3"} {
+	for _, commit := range []string{"52a7f88", "1261a67a", "4fe11fcb", "86c36ac3", "0.4.0"} {
 		h := newHeir(t, commit)
+		h.takeMessages(t)
 		h.start(t, dev.Options{Regions: 3, Proxies: 2, NoDelays: true})
 		h.admin().types("restore "+filepath.Join(h.dir, "backup"), 0, "restored")
 		h.expectFollowUpsToRun()
@@ -337,7 +374,7 @@ func (h *heir) ask(token, method, path, body string, headers ...string) (got ans
 
 // The control: what the tests above are to cover is really in the folders.
 func TestTheKeptFoldersHaveSnapshotFilesAndParcels(t *testing.T) {
-	for _, commit := range []string{"1261a67a", "4fe11fcb", "86c36ac3"} {
+	for _, commit := range []string{"1261a67a", "4fe11fcb", "86c36ac3", "0.4.0"} {
 		t.Run(commit, func(t *testing.T) { expectSnapshotFilesAndParcels(t, commit) })
 	}
 }
