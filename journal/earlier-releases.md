@@ -17,7 +17,10 @@
 - [`fletch each`](../docs/jobs.md) calls a procedure once for every key with a prefix. `fletch archive` and `unarchive` move values to PostgreSQL and back. A page of a listing can have 10,000 keys, and the clients' `keys` ask for that.
 - `fletch confirm-disk --all` reviews and confirms the disks of [the whole cluster](../docs/recovery.md#a-voter-has-merely-restarted). Each confirmation first asks the running proxies whether a disk is old.
 - A proxy with many objects starts sooner.
-- From cluster version 4, one event takes about 2.2 times the writes, as [guests](../docs/modelling.md#a-large-sale), and its holder sends a quarter of the bytes. Its other writes, and all before `raise-version 4`, reach three tenths less than before, so raise it before a large sale. The two metrics of speculation are gone.
+- Proxies send fewer retries to an overloaded holder. A full proxy sends its overflow to a neighbour sooner, and a bad host keeps fewer shelves.
+- A retirement over narrow links delays operations less.
+- Cluster version 4 is final, so later releases open its folders.
+- From cluster version 4, one event takes about 2.2 times the writes, as [guests](../docs/modelling.md#a-large-sale), and its holder sends a quarter of the bytes. Its other writes, and all before `raise-version 4`, reach [a tenth or two less](calls-that-are-no-guests.md) than before, so raise it before a large sale. The two metrics of speculation are gone.
 - Checkouts and reads wait less for disks, and take less processor time. From version 4, `store/synced` has the latest writes.
 - Only a last resort [fills a proxy](../docs/operations.md#memory) beyond its share, and a nearly full one gives replicas to any neighbour with room. A leave that would have writes refused waits, and a restart by SIGTERM copies no replica.
 - A slow request is no longer sent again after 0.8 s, but on news of a loss, or after 2 s. The clients send no copy for 3 s while their proxy shows life.
