@@ -93,18 +93,22 @@ test-e2e:
 	.ci/each $(TEST_PARALLEL) go test -C test/e2e -tags slow
 
 RACES := $(addprefix race-,$(MODULES))
-.PHONY: race-stories race-modules race-shell $(RACES)
+.PHONY: race-stories race-e2e race-modules race-shell $(RACES)
 
-race: race-modules race-stories
+race: race-modules race-e2e race-stories
 race-modules: $(RACES)
 
 # The timeout only ends a hang. The simulator's package has taken 20 minutes on a busy machine.
 $(RACES): race-%:
-	go test -C $* -race -vet=off -timeout 40m $(if $(filter test,$*),$(call in_module,test,$(filter-out test/story,$(PACKAGES))),./...)
+	go test -C $* -race -vet=off -timeout 40m $(if $(filter test,$*),$(call in_module,test,$(filter-out test/story test/e2e,$(PACKAGES))),./...)
 
 # The part of race-. that has goroutines, and is quick.
 race-shell:
 	go test -race -vet=off -timeout 40m ./internal/shell/... ./internal/cli/...
+
+# Only the tests and their clients have the detector, and not the proxies.
+race-e2e:
+	.ci/each $(TEST_PARALLEL) go test -C test/e2e -race
 
 # The race detector makes the stories many times slower.
 race-stories: export GOGC := 400
@@ -345,7 +349,7 @@ bugs:
 		/^State: / { printf "| [%d](%s) | %s | %s |\n", number, FILENAME, title, $$2 }' journal/bugs/bug-*.md | sort -t '[' -k 2n
 
 # These targets build the programs once, and name them to their tests. See internal/testprogram.
-USE_PROGRAMS := test-rest test-e2e slow quiet-e2e race-client audit clients monitoring rotation next-upgrade upgrade-older $(ROLLING:%=upgrade-%)
+USE_PROGRAMS := test-rest test-e2e slow quiet-e2e race-client race-e2e audit clients monitoring rotation next-upgrade upgrade-older $(ROLLING:%=upgrade-%)
 $(USE_PROGRAMS): build
 $(USE_PROGRAMS): export FLETCH_BINARY := $(CURDIR)/bin/fletch
 $(USE_PROGRAMS): export FLETCH_LAB_BINARY := $(CURDIR)/bin/fletch-lab
