@@ -123,12 +123,12 @@ func (x *Executor) stepAsideIfTimeless(w *Waiter) {
 	}
 }
 
-// noteDue finds the waiters whose time has been checked.
-func (x *runner) noteDue() {
-	t, now := &x.timing, x.Env.Now
+// runTimed runs the calls that have waited for nothing but the time, in the order of their arrival.
+func (x *Executor) runTimed() {
+	t, now := &x.runner.timing, x.shelf.Env.Now
 	for len(t.asking) > 0 {
-		if w := t.asking[0]; x.Queues.has(w) {
-			if _, checked := x.timeFor(w.Request, w); !checked {
+		if w := t.asking[0]; x.queues.has(w) {
+			if _, checked := x.runner.timeFor(w.Request, w); !checked {
 				break
 			}
 			t.due = append(t.due, dueCall{w, now})
@@ -136,11 +136,6 @@ func (x *runner) noteDue() {
 		t.asking[0] = nil
 		t.asking = t.asking[1:]
 	}
-}
-
-// runDue runs the calls that have waited for nothing but the time, in the order of their arrival.
-func (x *Executor) runDue() {
-	t, now := &x.runner.timing, x.shelf.Env.Now
 	left := t.due[:0]
 	for _, call := range t.due {
 		w, r := call.Waiter, call.Request
