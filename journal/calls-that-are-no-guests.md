@@ -1,6 +1,6 @@
 # Calls that are no guests
 
-**A sale that cannot have guests takes 16,900 to 19,600 writes a second, where it took 13,700. That is still a tenth or two less than 86c36ac3.**
+**A sale that cannot have guests takes about 15,500 writes a second, where it took 13,700. That is one run, and still a fifth less than 86c36ac3.** [The batches](#the-lineup-was-taken-out) that brought it to 19,600 broke two promises.
 [Guests](guests-by-default.md) had replaced what made visits fast, and [a smaller core](a-smaller-core.md) the shelf's hash table. Every sale visits until `raise-version 4`.
 
 ## Where the time went
@@ -18,8 +18,8 @@ In the timed simulator's profile of the holder's own code, procedures were 18% a
 | The shortcuts that 8330c888 deleted | 85 | 20,563 | 46 to 51 | 15,793 |
 | 86c36ac3 | | 19,153 | 45 to 59 | 17,506 |
 
-The first two were kept, and the batches rewritten in 135 lines as [the lineup](../internal/core/exec/lineup.go). It takes new requests and those that have waited for the time, and no other waiter.
-So it needs no second way to attempt a request. The runs do not tell the two forms apart.
+The map is kept. The batches were rewritten in 135 lines as *the lineup*, 244e0051. It took new requests and those that had waited for the time, and no other waiter.
+So it needed no second way to attempt a request. The runs do not tell the two forms apart.
 
 The last two would probably close the gap, for 295 lines that no sale with guests uses. One of the shortcuts also assumes that every run wakes its objects' waiters, which a guest's does not.
 
@@ -32,8 +32,20 @@ The host withheld up to 38 core-seconds of a run. The searches began at 18,360 a
 | The most served in any step | 18,474; 21,997; 19,694 | 18,086; 16,696; 17,092 |
 | Core-seconds withheld | 32; 1; 37 | 1; 19; 38 |
 
-That build still hashed every forward. The final one, 244e0051, ran half an hour later, and **not in turn** with 86c36ac3. It held 16,901, 19,573 and 19,563, with 9, 1 and 6 core-seconds withheld.
+That build still hashed every forward. 244e0051 ran half an hour later, and **not in turn** with 86c36ac3. It held 16,901, 19,573 and 19,563, with 9, 1 and 6 core-seconds withheld.
 With `--hot-first` it held 17,345 in one run. All histories were right.
+
+## The lineup was taken out
+It passed the stories, 1,000 fresh seeds and the whole gate, and a tester found no wrong answer in it. [The audit](../audit/README.md) then played a rush on one object, with no fault. Each column is two runs or more:
+
+| | Its parent | With the lineup |
+|---|---|---|
+| Calls that got 504 after 3 s | none | 144 to 1,120 |
+| Waits at high and at low priority, ms | 129; 380 | 135; 147 |
+| What a modest token and a greedy one were served | 25,244; 27,663 | 4,211; 40,650 |
+
+By our reading, a call that lines up has passed the work queue before its procedure has used any of the round. If the round then fills, it waits at its object, where there are no priorities or shares, and its window does not learn of the wait.
+A second try must charge a call to the round as it lines up. **The gate has no test that noticed this.**
 
 ## What failed, or was not built
 - **Hashing every forward** made a new term copy a retiring shelf's. `TestNoRoundOfALeaderGoesOverAWholeShelf` caught that.
@@ -45,6 +57,6 @@ With `--hot-first` it held 17,345 in one run. All histories were right.
 The storefront's `join` and `mark` still visit, and have this lower ceiling. They were not timed. Its holds and the tutorial's are guests, and their checkouts need no hot object.
 
 ## With guests
-**The goal of 50,000 is still missed.** Two searches began at 50,200. One held that step, with 50,179 served. That of the final build did not, with 48,055. One from 44,000, with the first batches, held 46,715.
+**The goal of 50,000 is still missed.** Two searches began at 50,200. One held that step, with 50,179 served. That of 244e0051 did not, with 48,055. One from 44,000, with the first batches, held 46,715.
 No older build was played from 50,200, so none of this shows a gain.
 Three workers in place of two served 48,879. The thread still spends 31% running or awaiting guests' procedures, and the bed's other cores are 82% busy.
