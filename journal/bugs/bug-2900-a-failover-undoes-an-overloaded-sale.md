@@ -4,7 +4,7 @@ State: open
 
 **For users.** If a sale fills its holder, and its region is then cut off, the successor may serve far less for as long as the load lasts. No answer is wrong. Leave holders room to spare, or use [allotments](../../docs/allotments.md).
 
-Found by: [`flapping-region` on 400 real proxies](../runs/where-the-time-goes.md)
+Found by: [`flapping-region` on 400 real proxies](../runs/where-the-time-goes.md). [Its latest run](../runs/the-proof.md#flapping-region-ends-but-costs-too-much) recovered
 
 **How it shows.** In the timed simulator, whichever proxy holds the sale is 13 times slower than the 47 others, and its region is cut off for 3 s. The cluster answers 4,800 operations a second before that, and 500 nine seconds after it.
 Among 400 proxies, a holder that is seven times slower collapses too, although it was keeping up before the cut.

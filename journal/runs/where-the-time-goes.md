@@ -298,3 +298,5 @@ A typical checkout in the sale took 59, 67 and 81 ms on three different fleets. 
 
 So the newer code is a quarter quicker at the median, and the same at p99. **We were wrong to suspect a regression,** at least at this size.
 The pacer's change neither gains nor loses: even the old rule put rounds off for only 3 or 4% of the time. So we were also wrong that it explained the first fleet's waits.
+
+[The runs of 0.4.0](the-proof.md#where-the-time-goes) have the next table.

@@ -238,12 +238,15 @@ func (p *page) Machines() string {
 func (rs Runs) machines() string {
 	var fleets []string
 	for _, r := range rs {
-		for _, fleet := range r.Run.ProxyMachines {
-			fleets = append(fleets, fmt.Sprintf("%s proxies on %d machines of %d cores", whole(r.Size()), fleet.Count, fleet.Cores))
+		var kinds []string
+		for _, kind := range r.Run.ProxyMachines {
+			kinds = append(kinds, fmt.Sprintf("%d machines of %d cores", kind.Count, kind.Cores))
 		}
-		if r.Run.ProxyMachines == nil {
-			fleets = append(fleets, fmt.Sprintf("%s proxies on one machine of %d cores", whole(r.Size()), r.Run.Machine.Cores))
+		if kinds == nil {
+			kinds = append(kinds, fmt.Sprintf("one machine of %d cores", r.Run.Machine.Cores))
 		}
+		slices.Sort(kinds)
+		fleets = append(fleets, whole(r.Size())+" proxies on "+strings.Join(kinds, " and "))
 	}
 	return strings.ReplaceAll(strings.Join(distinct(fleets), ", or "), " 1 cores", " one core")
 }
