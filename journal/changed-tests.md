@@ -922,7 +922,7 @@ Changed by somebody who wrote neither the scenarios nor the product.
 | `archive` | It also has a load, a third operator, more crashes, and kills amid the writes. A value that cannot be parsed is a break, where it gave no verdict | All earlier faults and demands remain |
 
 ## The deep jobs, and tests that had become easier
-Nobody but their author has judged these yet. The first seven answer [an earlier list](#easier-and-left-so).
+The first seven answer [an earlier list](#easier-and-left-so).
 
 | Test | Change |
 |---|---|
@@ -946,7 +946,7 @@ Nobody but their author has judged these yet. The first seven answer [an earlier
 The audit's scenarios of feeds no longer have the pause that let a holder hear of a commit before the last read. Their other pauses only space the faults.
 
 ## The freezing of version 4
-Nobody but their author has judged these yet. A release has no draft, so [what they demand of one](releasing-a-draft.md#the-fourth-release-is-no-draft) had to be said.
+A release has no draft, so [what they demand of one](releasing-a-draft.md#the-fourth-release-is-no-draft) had to be said.
 
 | Test | Change |
 |---|---|
@@ -954,3 +954,20 @@ Nobody but their author has judged these yet. A release has no draft, so [what t
 | `TestNoLinkIsMadeWithAnotherDraft` | In a release it skipped itself. It now demands the link there |
 | `TestADraftLeavesNoMarkAtAReleasedVersion` | It also pins the records of versions 3 and 4 |
 | Two breakages of drafts | They also set `Released` back, so that there is a draft to guard. Both are caught |
+
+## A second reading of the last four sections
+By somebody who wrote none of these changes, from the diffs since b5aedd17. No test and no breakage of that commit has been deleted. The breakages were not run again.
+
+| Test | Verdict |
+|---|---|
+| "large packets of one proxy" | **Easier, and left so.** A wait of 2 to 4 s passes as an open bug. A wrong answer, a missing one or any second complaint breaks its pattern, and still fails |
+| The simulator's limit after the faults | **Easier, and left so.** The extra time goes to the last busy client, which need not be a listing, and adds up the pauses of all listings. It should go only to a listing, for its own |
+| `FuzzDrawnPrograms` | **Easier, and left so:** a twentieth of the programs in `make fuzz`, and of those that its seed draws |
+| The two tests without the race detector | As strict in the gate. The race detector no longer sees their cases |
+| TIME-1 | As strict for a request that has been sent. A proxy that is slow to accept, or to take a large body, no longer breaks it |
+| `TestAQueueThatAnotherWindowHasMetHoldsRetriesBackForTwiceTheTrip` | As strict. It is newer than b5aedd17, and its exact count has followed a rule of 4c448422. Nothing in it bounds the trip: see [bug 2930](bugs/bug-2930-a-paused-proxy-holds-its-retries-back.md) |
+| The tests of drafts | As strict in a draft's build, and stricter in a release |
+| The audit's lease | As strict. It begins earlier, but where the API says, and the busy key takes away the slack |
+| The two breakages of the share for hellos, and that of copied files | Their new tests are narrower. The old tests are unchanged, but nothing now shows that those can fail |
+| The stories of visitors, of costly calls and of a lost region, the floods, Pebble's two, `archive` | Stricter |
+| The rest | They add cases, move, or follow a name |

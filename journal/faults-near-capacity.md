@@ -66,3 +66,19 @@ We did not build cc0da9d5 or the other commits in between, and 3be8834a itself r
 **The price** is that the chores' share is no bound while a neighbour has room. On the gate's model, at three times its capacity, everybody hears within a second, and it serves over 60%, against 83%. At four times a few are late again.
 
 Our wrong guess was that a 503 earned its connection no credit with the throttle. It does.
+
+## An open question: two failovers beside a sale
+Twelve proxies and their generator shared eight cores of a busy machine. A sale of 9,000 operations a second had its holder stopped for 70 ms in every 100, for 6 s. The holders of two other events were then killed, 4 s apart.
+These are the shares of operations that waited over 1 s in those last 8 s. The builds ran in turn, and all histories were right.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| 23c43b2b | 30% | 66% | 1.0% | 3.3% | 4.6% |
+| b5aedd17 | 0.04% | 0.06% | 0.02% | 0.04% | 25% |
+
+**The newer build was worse in four pairs of five.** But the machine's load swung, the builds did not always lose the same proxies, and some runs were slow before any fault.
+That build still had [the lineup](calls-that-are-no-guests.md#the-lineup-was-taken-out), and also holds retries back. A quiet machine should repeat this without the lineup:
+
+```sh
+bin/fletch-lab run lab/plans/two-failovers.json --regions 4 --proxies 3 --jwt none
+```
