@@ -275,7 +275,7 @@ Today's design is in [the-gate](the-gate.md) and [true-windows](true-windows.md)
 | [a-manual-that-can-be-read](a-manual-that-can-be-read.md) | a new reader's stumbles, where the manual's words went, and what makes the first audit's checks now |
 | [a-second-reading-of-the-promises](runs/a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
 | [warnings-and-contradictions](warnings-and-contradictions.md) | which warnings gave way to safe defaults, and how documents that disagreed were settled |
-| [the-long-checks](runs/the-long-checks.md) | what the stages of `.ci/deep` and fresh seeds showed after the second round of fixes |
+| [the-long-checks](runs/the-long-checks.md) | what the stages of `.ci/deep` and fresh seeds showed, and why some failed |
 | [counted-twins](counted-twins.md) | the gate counts and the deep run measures: each timed test, its twin, and the four deep jobs |
 | [splitting-the-api](splitting-the-api.md) | which parts of the API another protocol can share |
 | [restructuring](restructuring.md) | whether splitting and renaming the code cost speed, or made any test less strict |

@@ -944,6 +944,7 @@ The first seven answer [an earlier list](#easier-and-left-so).
 | `make stress` | It runs a case for each four processors, and starts the longest first. Cases and limits are the same |
 
 The audit's scenarios of feeds no longer have the pause that let a holder hear of a commit before the last read. Their other pauses only space the faults.
+The rows of [an earlier table](#made-strict-again) that say "still lacking" were not worked on here.
 
 ## The freezing of version 4
 A release has no draft, so [what they demand of one](releasing-a-draft.md#the-fourth-release-is-no-draft) had to be said.

@@ -1,6 +1,7 @@
-# The long checks, after the second round of fixes
+# The long checks
 
-`.ci/deep` had never run whole, and still has not. Its stages ran one by one at 78e9e8e3, on a busy machine. [counted-twins](../counted-twins.md#four-deep-jobs) says what became of it.
+## After the second round of fixes
+`.ci/deep` had never run whole. Its stages ran one by one at 78e9e8e3, on a busy machine. [counted-twins](../counted-twins.md#four-deep-jobs) says what became of it.
 
 | Stage | Result |
 |---|---|
@@ -39,3 +40,18 @@ These were traced at b5aedd17.
 ## The mutations, whole
 All 1,356 ran in one go at b5aedd17, eight at a time, in the spare time of a full machine. That took 51 minutes, and 19,850 s of processor time, which 32 idle cores have in 11 minutes. Their folder stayed under 4 GB when we looked.
 **Eight were not caught:** one no longer compiled, two survive on a full machine, and five had come to be hidden from their tests. Each was then seen to be caught, one by one. None showed a fault of the product.
+
+## The job `races`, in pieces
+**It has never run whole, so we do not know that it passes, or ends within 30 minutes.** These ran on a full machine, and showed no race.
+
+| Stage | Commit | What ran |
+|---|---|---|
+| `race-.` | d0900e72 | 27 packages passed, in order up to `internal/core/procedure`. The longest took 495 s. The rest was stopped after 13 minutes. The gate runs the shell's part |
+| `race-test` | d0900e72 | `test/docs` passed. `test/e2e` was stopped after 19 minutes on three cores. It is now the stage `race-e2e`, with a process for each test, which has not run |
+| `fuzz` | b5aedd17 | All 13 targets passed, at 20,000 tries of the million. `FuzzDrawnPrograms` was stopped after six minutes |
+| `race-lab`, `race-stories`, `next-slips`, `next-upgrade`, `sim-fresh` | | Not run |
+
+## The job `timing`
+A first run, at 40338f1f, shared the machine with the audit, and was stopped after seven minutes.
+`quiet-rest` passed whole, and five tests of `quiet-e2e` had passed. Of the cases of `stress` that had ended, one showed bug 3010.
+**"A drain" failed:** a write in the drained region waited 2.6 s, as the last objects left. That is not traced, and not excused. The five lost regions that had ended cost 0.5 to 1.1 s.
