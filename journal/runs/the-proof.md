@@ -35,9 +35,9 @@ We timed 93 machines for the load beforehand, and left out the 15 slowest. The p
 So they are probably a generator's host, which no run has shown by itself. Run 2's miss of 21 ms has no such excuse.
 
 The blocks begin to sell out in the third phase, so the event's successful writes fall from 17,000 a second to 14,600 and 9,800.
-No watcher missed a write, though tens of thousands of streams were called stale in each phase of the sale.
+No watcher missed a write, though up to 74,000 streams were called stale in a phase.
 
-Earlier builds left [41,877 and 708,351 unanswered](where-the-time-goes.md). These hosts took about half as much as those, so the runs do not show what the code has gained.
+Earlier builds left [41,877 and 708,351 unanswered](where-the-time-goes.md). These hosts took less than those, so the runs do not show what the code has gained.
 
 ### Where the time goes
 This is run 2, whose load was the most punctual. Its smallest stages are left out.
@@ -84,14 +84,14 @@ It ran three times on 80 machines, so that a region had two. Checkouts' p99 at t
 **The first run left 89,460 operations unanswered, with no fault but its hosts.** One machine of Buenos Aires lost 70% of its time, and handed its shelves and clients to the other, which lost 45%.
 That was too much for it. Fifteen seconds later its proxies no longer heard other regions, and the first machine, being no worse by then, called itself fit again. The clients went on to Santiago, where one of two machines was as sick.
 It took 45 s to end. The other regions hardly noticed, but for Mumbai and Bangkok.
-A proxy judges a neighbour's room by that neighbour's load before the handover, and five proxies on one machine all hand over at once. We did not try to mend that.
+Five proxies on one machine all hand over at once, each going by the room that its neighbours had before. We did not try to mend that.
 
 ### `flapping-region` ends, but costs too much
 | | Never answered | Afterwards |
 |---|---|---|
 | d5a93777 | 1.8 million | |
 | 4402b22a | 878,968 | no recovery in 39 s |
-| 23c43b2b | **170,378** | checkouts' p99 was 0.5 s from 10 s after the last cut |
+| 23c43b2b | **170,378** | checkouts' p99 was 0.5 s in the last phase, which began 14 s after the last cut |
 
 Each is one run, on other hosts. During the cuts checkouts' p99 was 18 s. The sale kept its 1,640 writes a second throughout, and the busiest thread was again a stand-in's in Seoul, at 88 to 94%.
 
