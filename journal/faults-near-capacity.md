@@ -77,8 +77,19 @@ These are the shares of operations that waited over 1 s in those last 8 s. The b
 | b5aedd17 | 0.04% | 0.06% | 0.02% | 0.04% | 25% |
 
 **The newer build was worse in four pairs of five.** But the machine's load swung, the builds did not always lose the same proxies, and some runs were slow before any fault.
-That build still had [the lineup](calls-that-are-no-guests.md#the-lineup-was-taken-out), and also holds retries back. A quiet machine should repeat this without the lineup:
+That build still had [the lineup](calls-that-are-no-guests.md#the-lineup-was-taken-out), and also holds retries back. This repeats it:
 
 ```sh
 bin/fletch-lab run lab/plans/two-failovers.json --regions 4 --proxies 3 --jwt none
 ```
+
+We then ran four builds at once, on eight cores each, which filled every one of them even before the faults. All histories were right.
+
+| Seed | 9861 | 9862 | 9863 |
+|---|---|---|---|
+| b5aedd17 | 75% | 28% | 53% |
+| 23c43b2b | 80% | 0.7% | 46% |
+| 5ed3a3f2, which has no lineup | 82% | 0.4% | 14% |
+| The same, with no retry held back | 77% | 1.3% | 46% |
+
+Here the older build was no better. **But a proxy with time to spare, where the first pairs differed, was not played again.** That is still to do, on a quiet machine.

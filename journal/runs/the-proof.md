@@ -13,7 +13,7 @@
 
 ## The runs
 They are of 23c43b2b, and [their reports](../../reports) are the current series. The release differs from it by [one change that was taken out](../calls-that-are-no-guests.md#the-lineup-was-taken-out), to how a full holder runs calls that are no guests.
-**Every history was right.** All runs had TLS, shoppers' JWTs, fsync and the world's delays. The load came late in each, mostly by 20 to 40 ms at p99, and the waits include that.
+**Every history that was checked was right.** All runs had TLS, shoppers' JWTs, fsync and the world's delays. The load came late in each, mostly by 20 to 40 ms at p99, and the waits include that.
 
 We timed 93 machines for the load beforehand, and left out the 15 slowest. The proxies' machines were taken as they came, but for the last run. In every phase, the host of one of them took at least two thirds of its time.
 
@@ -99,3 +99,27 @@ Each is one run, on other hosts. During the cuts checkouts' p99 was 18 s. The sa
 140,000 writes a second were asked of one event for 15 s, with no watchers. Its holder was full, and completed **50,800 checkouts a second, with a p99 of 963 ms.** Holds gave way, and waited 14 s at the median.
 A backlog of a million was gone 20 s after the surge. 28,336 operations were never answered, and none of them was a checkout.
 The sale began at 18,000 a second with no warning, and checkouts' p99 was 1.5 s in those first ten seconds.
+
+### 5. Ten minutes: level for four, and then a collapse
+20 million objects and 2 million idle connections, at 50,000 operations a second. To save money it ran on 37 machines of six cores, so that **each had eleven proxies, and most of a region.** Three of the worst hosts were left out.
+We stopped it when it could not resolve its unknown outcomes. **So it has no report, and its history was not checked.** These are the means of the proxies' own metrics.
+
+| Minute at the full rate | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Succeeded, a second | 124 | 124 | 124 | 119 | 95 | 75 |
+| Refused, a second | 0 | 0 | 0 | 28 | 186 | 240 |
+| Cores | 0.20 | 0.20 | 0.21 | 0.24 | 0.30 | 0.32 |
+| Resident memory at its end, MB | 490 | 492 | 497 | 530 | 607 | 678 |
+| Messages received, a second | 1,040 | 1,060 | 1,100 | 1,880 | 3,920 | 4,240 |
+| Frames relayed, a second | 30 | 28 | 79 | 505 | 1,470 | 1,640 |
+| Requests sent again, a second | 0.1 | 0.1 | 0.2 | 11 | 62 | 66 |
+| Stolen at its end, % | 12 | 8 | 12 | 10 | 7 | 9 |
+
+For 230 s checkouts' p99 was about 0.3 to 0.4 s. Then Madrid's machine stalled for over ten seconds. Within twenty more, proxies in half of all regions had slow rounds.
+**The fleet never recovered,** though its hosts were then no worse than before. 10.8 million of 30 million operations were never answered. No proxy died, and no machine ran out of memory or disk.
+Two minutes after the load had ended, the lab's retries still kept 15 to 66 threads waiting on each machine.
+
+So one region's trouble can undo a fleet whose machines are about half full. A region's loss is survived on 80 machines, and on 100 of one core. This is the worst result of the series, and **no test in CI shows it.**
+
+## What it cost
+The runs on 400 proxies took 584 core-hours, and the three smaller fleets 60. With the earlier fleets that is 1,169 of the 1,200 allowed.
