@@ -107,6 +107,7 @@ Today's design is in [guests-by-default](guests-by-default.md) and [batches-betw
 | [a-copy-knows](a-copy-knows.md) | how copied files give themselves away, with no witness |
 | [marks in the logs](logged-marks.md) | how shelves whose disks went back keep one copy of an object that has moved |
 | [beside-the-peers](runs/beside-the-peers.md) | the shape of the comparison on 32 processors, and what three rounds of it showed |
+| [the-last-timings](runs/the-last-timings.md) | 23c43b2b in turn with the peers, the last release and the first working commit |
 | [one-cluster](one-cluster.md) | why only most of the roll may go on, and what the rest can do |
 | [failover](failover.md) | shortening the stall when a holder or a whole region dies |
 | [fitness](fitness.md) | taking the work from a proxy or region that is slow but alive, or flaps |

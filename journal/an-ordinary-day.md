@@ -35,7 +35,7 @@ With less stolen, 1505b3b5b had medians of 23.9 to 33.9 ms and 815 to 929 µs, a
 | – µs an operation | | 775, 753, 730 | 691, 671, 671 |
 | Processors' seconds that the host withheld from both plays | | 81, 18, 19 | 122, 35, 108 |
 
-**The comparison on 40 regions was not run.** The simulator has a median of 26.8 ms, a p99 of 213 and a regional p99 of 50.3. The best PostgreSQL's real figures are 28.2, 243 and 50.8.
+**The comparison on 40 regions was run only [later](runs/the-last-timings.md).** The simulator has a median of 26.8 ms, a p99 of 213 and a regional p99 of 50.3. The best PostgreSQL's real figures are 28.2, 243 and 50.8.
 On 4 real regions of 2 the regional PostgreSQL was still ahead at the median, by 27.2 against 28.1. That was one run on four cores of a busy machine. This is the command:
 
 ```sh
