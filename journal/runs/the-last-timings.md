@@ -3,6 +3,8 @@
 ## The problem
 The published comparison was of d5a9377, from before the fixes for safety and the work that won their cost back. It also left out the peers' applications, which do part of a holder's job.
 
+**23c43b2b is not quite the final code.** 5ed3a3f2 then reverted [the lineup](../calls-that-are-no-guests.md), which acts only on a swamped proxy. So it may have touched the figures for saturated cores and for one holder.
+
 ## The method
 Each series had a rented machine with 32 virtual AMD EPYC processors. It played three rounds, each with a new seed that all systems shared. In a round the peers and the older builds came first, and 23c43b2b last. Its lab played them all.
 [The rows and commands](../../reports/README.md#one-machinecsv) are with the reports. No history that was checked had a wrong answer.
