@@ -275,6 +275,7 @@ Today's design is in [the-gate](the-gate.md) and [true-windows](true-windows.md)
 | [the-first-audit](runs/the-first-audit.md) | the first check of the promises from outside, and what it tried |
 | [a-manual-that-can-be-read](a-manual-that-can-be-read.md) | a new reader's stumbles, where the manual's words went, and what makes the first audit's checks now |
 | [a-second-reading-of-the-promises](runs/a-second-reading-of-the-promises.md) | what the audit had never tried, and which promises the shorter manual had lost |
+| [planted-faults](runs/planted-faults.md) | which deliberate bugs the audit missed, and why its late answers were its own |
 | [warnings-and-contradictions](warnings-and-contradictions.md) | which warnings gave way to safe defaults, and how documents that disagreed were settled |
 | [the-long-checks](runs/the-long-checks.md) | what the stages of `.ci/deep` and fresh seeds showed, and why some failed |
 | [counted-twins](counted-twins.md) | the gate counts and the deep run measures: each timed test, its twin, and the four deep jobs |
