@@ -919,6 +919,7 @@ Changed by somebody who wrote neither the scenarios nor the product.
 |---|---|---|
 | `frozen-watch`, `frozen-wall-watch` | They count the lease from the arrival of the answer's head, as `openapi.yaml` tells a client to. They used to count from a poll | The poll came 246 to 430 ms later, in 20 runs. The limit is still 2 s. But that error had covered some of the slack of a quiet key, so the new `frozen-busy-watch` writes up to the freeze. It measures 1.74 to 1.88 s, and 2.05 to 2.21 s with a lease that is 0.3 s too long |
 | TIME-1, in every record | It takes the wait from the kernel, between the request's last byte and the answer's, where it took the checker's own clock | The grace is the same, and an attempt without an answer is judged as before. It no longer counts the time to connect, which a proxy's timeout does not cover. A build that is a second late for one request in a hundred breaks it |
+| `feed-times`, which is new | It writes 2.5 s after the time from which it starts, where it wrote at once | It is easier, since it asked for more than is promised. A start goes by dates, and allows for a consumer's clock only beyond 2 s. A write just after that time is dated about 10 ms before it, and was missed in one run of eleven. Its clocks are still wrong by 30 s and by an hour |
 | `archive` | It also has a load, a third operator, more crashes, and kills amid the writes. A value that cannot be parsed is a break, where it gave no verdict | All earlier faults and demands remain |
 
 ## The deep jobs, and tests that had become easier

@@ -214,6 +214,7 @@ func feedTimes(r *Run) {
 		}
 		r.sleep(8 * time.Second)
 		key, since := fmt.Sprint("timed/", i), time.Now().Add(clocks.consumer)
+		r.sleep(timeSlack) // a start goes by dates, which may lag by that
 		c.admin("PUT", objects+key, "1")
 		pages, caughtUp := readFeed(c.first(), "all", map[string]any{"from": since, "from_leaders": true}, fmt.Sprint("Fletch-Clock: ", time.Now().Add(clocks.consumer).UnixMilli()))
 		r.need(caughtUp, "the feed cannot be read: %s", pages)
