@@ -46,3 +46,14 @@ It dated the stream by a poll, which came 246 to 430 ms after the answer's head.
 
 ## What did not work
 A whole run with `-cores 11` on six cores was stopped after ten minutes. Clusters did not even settle, and three scenarios broke rows by waits and 503s.
+
+## What the whole check then found
+On 23c43b2b it broke LOAD-2. Repeats showed 504s in a rush without any fault, and LOAD-4 broken too. The cause was 244e0051, which ran a swamped holder's calls in a batch. 5ed3a3f2 takes that out.
+
+| Two runs of `rush-adaptive` and `rush-shares` | 504s | Median wait of `high`; of `low`, in ms | Served, of the small caller; of the large |
+|---|---|---|---|
+| The parent of 244e0051 | 0, 0 | 151; 458, and 129; 380 | 18,607; 20,899, and 25,244; 27,663 |
+| 244e0051 | 1,120, 144 | 144; 165, and 135; 147 | 3,928; 30,530, and 4,211; 40,650 |
+| 23c43b2b, with no call lining up | 0, 0 | 146; 421, and 130; 356 | 19,562; 20,898, and 26,041; 27,672 |
+
+The check nearly missed it. `rush-adaptive` still held in all five repeats on builds with that commit, and does not count 504s. `rush-shares` took its first, unfair play for one with room for all, and held at its second go.
