@@ -92,4 +92,11 @@ We then ran four builds at once, on eight cores each, which filled every one of 
 | 5ed3a3f2, which has no lineup | 82% | 0.4% | 14% |
 | The same, with no retry held back | 77% | 1.3% | 46% |
 
-Here the older build was no better. **But a proxy with time to spare, where the first pairs differed, was not played again.** That is still to do, on a quiet machine.
+Here the older build was no better. Last, two builds ran side by side on an otherwise idle machine, with 16 cores each, and changed places each time. Everything was answered, and right.
+
+| Seed | 9865 | 9866 | 9867 | 9868 |
+|---|---|---|---|---|
+| b5aedd17 | 0.07% | 0.01% | 1.2% | 0.01% |
+| 5ed3a3f2 | 0.15% | 0.01% | 0.03% | 0.01% |
+
+**So no regression shows** without the lineup.
