@@ -59,3 +59,26 @@ So these figures cannot be set against [those of d5a9377](beside-the-peers.md), 
 | The most served in any step | 46,291; 48,041; 48,438 | 20,460; 21,944; 22,542 |
 
 In Fletch's first run the step of 42,000 fell just short, and the next held. Its runs had four to seven warnings about the measurement, whose text was not kept.
+
+## The final code
+A third series played 5ed3a3f2 in the same way, on another machine, with seeds 65301 to 65303. Every history was right, and nothing went unanswered. The host was busy in the first round.
+
+| One holder, writes a second | 5ed3a3f2 | 86c36ac3 |
+|---|---|---|
+| The best step that held | 38,344; 41,846; 38,549 | none; 20,860; 19,739 |
+| The most served in any step | 40,618; 46,456; 41,823 | 17,216; 23,511; 22,009 |
+
+That is an eighth below 23c43b2b, while 86c36ac3 hardly changed in the quiet rounds. The two did not run in turn, so we cannot tell whether the revert or the machine is the cause. The manual has these lower figures.
+
+`hot-block` and `baskets` had `compare --regions 40 --proxies 2 --scale 0.05 --seconds 0.2 --hold-for 5 -- --tls`. There was no time for the regional primaries or the older builds. [The rows](reports/peers/5ed3a3f2.csv) have more.
+
+| | 5ed3a3f2 | etcd | One primary |
+|---|---|---|---|
+| `hot-block`: checkouts' p99, ms | **546, 248, 229** | 3,405; 2,385; 2,351 | 10,376; 7,251; 9,363 |
+| – their median | 253, 124, 108 | 239, 235, 236 | 423, 348, 424 |
+| – µs an operation, with the application | 1,213; 1,546; 1,544 | 725, 719, 729 | **704, 641, 707** |
+| `baskets`: checkouts' p99, ms | 290, 288, 306 | 272, 281, 275 | **242, 241, 242** |
+| – their median | **67, 59, 67** | 155, 163, 160 | 135, 131, 131 |
+| – µs an operation, with the application | 2,257; 2,202; 2,135 | 952, 976, 941 | 990, 806, 896 |
+
+The host stole 37% in Fletch's first `hot-block`, and 13% in PostgreSQL's first `baskets`. The generator was 10 to 21 ms late at p99 in the warm-up of four of Fletch's runs, and in two of PostgreSQL's `hot-block`.
