@@ -68,7 +68,15 @@ A third series played 5ed3a3f2 in the same way, on another machine, with seeds 6
 | The best step that held | 38,344; 41,846; 38,549 | none; 20,860; 19,739 |
 | The most served in any step | 40,618; 46,456; 41,823 | 17,216; 23,511; 22,009 |
 
-That is an eighth below 23c43b2b, while 86c36ac3 hardly changed in the quiet rounds. The two did not run in turn, so we cannot tell whether the revert or the machine is the cause. The manual has these lower figures.
+That is an eighth below 23c43b2b, while 86c36ac3 hardly changed in the quiet rounds. The two did not run in turn.
+A fourth series, on yet another machine, set it beside b5aedd17, from before all these changes. It began at 38,000, with seeds 9870 to 9872, and every history was right.
+
+| | 5ed3a3f2 | b5aedd17 |
+|---|---|---|
+| The best step that held | 43,184; 46,693; 44,113 | 41,163; 38,026; 42,981 |
+| Core-seconds that the host withheld | 64; 38; 2 | 136; 67; 2 |
+
+So the final code is no slower than that, and machines differ by as much as the gap. The manual has the span of its six runs.
 
 `hot-block` and `baskets` had `compare --regions 40 --proxies 2 --scale 0.05 --seconds 0.2 --hold-for 5 -- --tls`. There was no time for the regional primaries or the older builds. [The rows](reports/peers/5ed3a3f2.csv) have more.
 

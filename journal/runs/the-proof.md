@@ -119,7 +119,7 @@ For 230 s checkouts' p99 was about 0.3 to 0.4 s. Then Madrid's machine stalled f
 **The fleet never recovered,** though its hosts were then no worse than before. 10.8 million of 30 million operations were never answered. No proxy died, and no machine ran out of memory or disk.
 Two minutes after the load had ended, the lab's retries still kept 15 to 66 threads waiting on each machine.
 
-So one region's trouble can undo a fleet whose machines are about half full. A region's loss is survived on 80 machines, and on 100 of one core. This is the worst result of the series, and **no test in CI shows it.**
+So one region's trouble can undo a fleet whose machines are about half full. A region's loss is survived on 80 machines, and on 100 of one core. [Its causes](../one-stall-undoes-a-fleet.md) are partly traced. This is the worst result of the series, and **no test in CI shows it.**
 
 ## What it cost
 The runs on 400 proxies took 584 core-hours, and the three smaller fleets 60. With the earlier fleets that is 1,169 of the 1,200 allowed.
