@@ -168,6 +168,7 @@ Today's design is in [the-gate](the-gate.md) and [true-windows](true-windows.md)
 | [the-cliff](the-cliff.md) | why a proxy fell over at two thirds of its core |
 | [the-gate](the-gate.md) | bounding the time that clients take, in place of the door's quotas; what a refusal really costs |
 | [trunks](trunks.md), [the-client-path](the-client-path.md) | HTTP/2 for operations; what a request costs before the core, and how an operator gets past a crowd |
+| [one-stall-undoes-a-fleet](one-stall-undoes-a-fleet.md) | how stranded shelves and scrapes spread the trouble of one region to all. It is not mended |
 | [surges](surges.md) | a load that is really sent; where an admitted checkout waits; sending the overflow to a neighbour |
 | [faults near capacity](faults-near-capacity.md) | why six full proxies stay slow after a kill or a cut; whom a gate reads while a neighbour has room |
 | [the-door-before-the-token](the-door-before-the-token.md) | why a new JWT waits before it is checked |

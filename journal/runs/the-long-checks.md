@@ -55,3 +55,12 @@ All 1,356 ran in one go at b5aedd17, eight at a time, in the spare time of a ful
 A first run, at 40338f1f, shared the machine with the audit, and was stopped after seven minutes.
 `quiet-rest` passed whole, and five tests of `quiet-e2e` had passed. Of the cases of `stress` that had ended, one showed bug 3010.
 **"A drain" failed:** a write in the drained region waited 2.6 s, as the last objects left. That is not traced, and not excused. The five lost regions that had ended cost 0.5 to 1.1 s.
+
+**It then ran whole at 6b666bd0, in 11 minutes, and failed.** `quiet-rest` and `quiet-e2e` passed, and so did 15 of the 17 cases of `stress`, one of them as bug 3010. Simulations used some spare time meanwhile.
+
+| Case | The longest wait, against a limit of 2 s |
+|---|---|
+| a lost region, with loss | 2.15 s, while its shelves retired |
+| a drain, with loss and deep queues | **28.9 s,** with ten elections. Played once more to compare builds, its longest wait was 1.8 s, and that of b5aedd17 1.0 s |
+
+Neither is traced or excused. 06f6cd8f changed how a retirement fills a link, so it is the first suspect.

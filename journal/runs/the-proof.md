@@ -115,7 +115,7 @@ We stopped it when it could not resolve its unknown outcomes. **So it has no rep
 | Requests sent again, a second | 0.1 | 0.1 | 0.2 | 11 | 62 | 66 |
 | Stolen at its end, % | 12 | 8 | 12 | 10 | 7 | 9 |
 
-For 230 s checkouts' p99 was about 0.3 to 0.4 s. Then Madrid's machine stalled for over ten seconds. Within twenty more, proxies in half of all regions had slow rounds.
+For 230 s checkouts' p99 was about 0.3 to 0.4 s. Then the host of Madrid's machine took 60% of its time, and its shelves lost their quorums. Within twenty more, proxies in half of all regions had slow rounds.
 **The fleet never recovered,** though its hosts were then no worse than before. 10.8 million of 30 million operations were never answered. No proxy died, and no machine ran out of memory or disk.
 Two minutes after the load had ended, the lab's retries still kept 15 to 66 threads waiting on each machine.
 
